@@ -9,8 +9,15 @@ The [runs on many machines](../scale.md) found it.
 **Cause.** Gateways and followers judge by timeouts, and a long delay looks like a failure. A separate control link removed the case in which the
 status waited behind results.
 
-**Why the refusal stays.** P10 requires an answer within 1 s while there is no majority. A gateway that has heard no leader for that long has received the same bytes whether
-the operators are paused or lost, so it must refuse in both cases. Only the reason is open to a fix. Naming `OVERLOADED` whenever a follower answers was rejected on paper: the SDK leaves
-a half-connected gateway because of `NO_MAJORITY`. Followers could report their raised election timeout instead; that has not been tried.
+**Fixed: elections.** An operator in an election among a connected majority now reports that to the gateways, as an elected leader does, so the refusal is `OVERLOADED`. A leader also
+stopped reporting it from the announcement of a handoff on; now it does only after `SEAL`. A follower reports nothing, so a gateway that misses only the leader still sends its clients away.
 
-**Test.** `SlowOperatorTest.starvedOperatorsAreNotReportedAsALostMajority`, an expected failure. It covers the refusal on starved CPUs only.
+**What remains.** A gateway that hears no leader and no election for 400 ms has received the same bytes whether the operators are paused or lost. P10 requires its answer
+within 1 s. A trace of the test below showed just that: a leader that was silent for 400 ms, and followers that waited for it on a raised timeout.
+
+**Failed attempt.** Naming `NO_MAJORITY` only after 800 ms of silence did not make that test pass, and broke `OutcomeTest` for an isolated leader, so it was undone. A gateway could also wait for the
+operators' raised timeout. That would keep clients at a half-connected gateway for up to 3 s, and would not cover the first pause, so it was not built.
+
+**Cost.** After a real loss of the majority, the remaining operator reports an election for up to 50 ms and one election timeout.
+
+**Tests.** `SlowOperatorTest.slowElectionIsNotReportedAsALostMajority` and `operatorsWithoutLinksToEachOtherAreReportedAsALostMajority`. `starvedOperatorsAreNotReportedAsALostMajority` is the expected failure.

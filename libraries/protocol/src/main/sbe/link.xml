@@ -44,7 +44,7 @@
     <field name="nextGeneration" id="8" type="int32"/>
     <field name="historyId" id="20" type="OptionalInt64" sinceVersion="2"/>
     <field name="probeId" id="30" type="OptionalInt64" sinceVersion="2" description="Unless 0, asks for a ProbeReply"/>
-    <field name="isElected" id="31" type="Flag" sinceVersion="2" description="It leads the active cluster, whether or not it is ready for inputs"/>
+    <field name="isElected" id="31" type="Flag" sinceVersion="2" description="It leads the active cluster, whether or not it is ready for inputs, or is in an election among a connected majority"/>
     <field name="rulesVersion" id="80" type="OptionalInt32" sinceVersion="3" description="The rules under which a leader logs inputs"/>
   </sbe:message>
   <!-- Answers an OperatorStatus or a PeerStatus at once, so that its sender can time the link. -->

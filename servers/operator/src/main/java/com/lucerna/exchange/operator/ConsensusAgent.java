@@ -115,6 +115,7 @@ final class ConsensusAgent implements Agent {
         if (nowNs - nextHousekeepingNs >= 0) {
             nextHousekeepingNs = nowNs + HOUSEKEEPING_INTERVAL_NS;
             parts.catchUp.expireTarget(nowNs);
+            parts.peerMajority.sampleHeldIndex(parts.witnesses.getHeldIndex(), nowNs);
             if (parts.sequencer.isAccepting() && (parts.catchUp.isEpochSplitDue() || isEpochEndDueForFollower())) {
                 parts.coordinator.requestEpochEnd();
             }

@@ -173,5 +173,6 @@ final class ConsensusParts {
         electability = new Electability(spec, raft, replica, orderPort, stateMonitor, clock.nanoTime());
         pruner = new LogPruner(spec, this, operatorLog.damagedIndexSupplier(), isLogSpaceLow);
         status = new StatusPublisher(spec, this);
+        orderPort.setMajorityCheck(status::hasMajority);
     }
 }

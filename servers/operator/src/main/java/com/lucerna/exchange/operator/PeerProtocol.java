@@ -150,7 +150,12 @@ final class PeerProtocol implements OperatorLink.Handler {
                         status.serviceDelayNs(),
                         status.failedDelayNs()),
                 parts.clock.nanoTime());
-        parts.peerMajority.recordReport(peerId, status.unusableMask(), parts.clock.nanoTime());
+        parts.peerMajority.recordReport(
+                peerId,
+                status.unusableMask(),
+                status.heldIndex(),
+                parts.clusterLogSpace.isPeerClosedToNewOrders(peerId) && !parts.logSpace.isClosedToNewOrders(),
+                parts.clock.nanoTime());
         parts.registryReach.recordPeerReach(peerId, status.isRegistryReached() == Flag.YES);
         parts.candidateHealth.recordPeerMask(peerId, status.defectMask());
         if (status.probeId() != 0) {

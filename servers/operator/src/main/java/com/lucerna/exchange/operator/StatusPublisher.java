@@ -1,8 +1,10 @@
 package com.lucerna.exchange.operator;
 
+import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 
 /** Derives the role and the admission that this operator reports to the gateways. */
@@ -52,6 +54,25 @@ final class StatusPublisher {
         return parts.replica.getProgress().hasVerifiedSinceLoad() && !parts.electability.isLagging()
                 ? OperatorRole.FOLLOWER
                 : OperatorRole.RECOVERING;
+    }
+
+    /**
+     * Returns whether a wait for a leader is a delay and no outage: this operator leads the active cluster, or is in an
+     * election among a connected majority. A follower reports neither, so a gateway that misses only the leader is cut off.
+     */
+    boolean hasMajority() {
+        if (orderStatus.role() == OperatorRole.STANDBY
+                || orderStatus.role() == OperatorRole.RETIRED
+                || parts.replica.getSubmittedState().getPhase() == HandoffPhase.SEALED) {
+            return false;
+        }
+        return parts.raft.getRole() == RaftRole.LEADER
+                || (orderStatus.role() == OperatorRole.FOLLOWER
+                        && !parts.raft.hasLiveLeader()
+                        && parts.peerMajority.completesMajority(
+                                spec.operatorId(),
+                                ServingStatus.INTERVAL_NS + parts.raft.getElectionTimeoutNs(),
+                                parts.clock.nanoTime()));
     }
 
     /** Passes the order port's status to the feed agent, and returns whether it has changed. */

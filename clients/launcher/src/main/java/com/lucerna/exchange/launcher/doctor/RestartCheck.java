@@ -33,8 +33,9 @@ record RestartCheck(Deployment deployment) {
             throw new Check.InconclusiveException("it runs an earlier release, which does not report on its peers");
         }
         if (!hasMajority) {
-            throw new UserInputException("the other operators are no majority: too many are down, recover, replay the"
-                    + " log or have no link to each other; after a change of keys, install the bundles on all hosts");
+            throw new UserInputException(
+                    "the other operators are no majority: too many are down, recover, replay the"
+                            + " log, store no entries or have no link to each other; after a change of keys, install the bundles on all hosts");
         }
         return "a majority remains";
     }

@@ -97,7 +97,8 @@ public final class CommitWitnesses {
         peerWitnessedEntry = peerWitnessedEntry.selectLater(new Entry(status.witnessedTerm(), status.witnessedIndex()));
     }
 
-    private long getHeldIndex() {
+    /** Returns the index of the last committed entry on this operator's disk. */
+    public long getHeldIndex() {
         return Math.min(raft.getCommitIndex(), log.getDurableIndex());
     }
 

@@ -76,6 +76,12 @@ public final class ClusterLogSpace {
                 : activeFollowers.get(Math.min(requiredFollowerCount, activeFollowers.size()) - 1);
     }
 
+    /** Returns whether a peer's last status showed too little space for new orders. */
+    public boolean isPeerClosedToNewOrders(int peerId) {
+        Follower peer = followers.get(peerId);
+        return new LogSpace(() -> peer.reportedFreeBytes, peer::getBudgetBytes, 0).isClosedToNewOrders();
+    }
+
     /** Stops counting on a peer whose link has closed. */
     public void resetPeer(int peerId, long nowNs) {
         recordPeerSpace(peerId, 0, 0, /* hasState= */ false, nowNs);

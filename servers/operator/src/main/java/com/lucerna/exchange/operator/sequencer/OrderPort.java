@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -69,6 +69,7 @@ public final class OrderPort extends FrameListener {
     private final ShardHelloDecoder helloDecoder = new ShardHelloDecoder();
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private Consumer<Frame> handoffFrameHandler = _ -> {};
+    private BooleanSupplier majorityCheck = () -> false;
     private ServingStatus status;
     private long verifiedPosition;
     private long nextStatusNs;
@@ -104,6 +105,11 @@ public final class OrderPort extends FrameListener {
     /** Sets the receiver of each {@code CommitProof}, and of each {@code WitnessReply} about another cluster. */
     public void setHandoffFrameHandler(Consumer<Frame> handler) {
         handoffFrameHandler = handler;
+    }
+
+    /** Sets the source of {@code isElected} in each status. */
+    public void setMajorityCheck(BooleanSupplier check) {
+        majorityCheck = check;
     }
 
     public void startListening(OrderNetworks networks) {
@@ -180,15 +186,11 @@ public final class OrderPort extends FrameListener {
     }
 
     private void sendStatus(Link link, long probeId) {
-        boolean isElected = raft.getRole() == RaftRole.LEADER
-                && status.nextGeneration() == 0
-                && status.role() != OperatorRole.STANDBY
-                && status.role() != OperatorRole.RETIRED;
         status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLatestTimeMs())
                 .historyId(spec.historyId())
                 .rulesVersion(sequencer.getRulesVersion())
                 .probeId(probeId)
-                .isElected(FrameWriter.toFlag(isElected));
+                .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
         writer.send(link, statusEncoder);
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.client.Refusal;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
@@ -98,7 +97,6 @@ class PartialFailureTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "found-late-02", message = "whether the peers are a majority with a stalled disk")
     void peersAreNoMajorityWhileOneStoresNoEntries() {
         Scripts.assertPassesUntraced(Scripts.createShape(20_000, 16 << 20), simulation -> {
             OperatorServer leader = startTrading(simulation);

@@ -9,8 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
+import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All operators are up and connected, but some are or were slow (P8). */
 class SlowOperatorTest {
@@ -82,6 +85,49 @@ class SlowOperatorTest {
             assertThat(simulation.workload.listRefusalReasons())
                     .as("refusals while all operators are up and connected")
                     .doesNotContain(Refusal.NO_MAJORITY);
+            repair.run();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowElectionIsNotReportedAsALostMajority(boolean isHandoffAnnounced) {
+        assertPassesUntraced(createShape(4_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            Upgrade upgrade = isHandoffAnnounced ? new Upgrade(simulation, 3) : null;
+            if (upgrade != null) {
+                upgrade.startGreen();
+                upgrade.announce();
+                upgrade.runToStep(Upgrade.Step.ANNOUNCED);
+            }
+            Runnable restart = getLeader(simulation).pause();
+            Runnable repair = injectOnAll(simulation, operator -> operator.slowDisks(700, 0));
+            simulation.runForMs(4_000);
+
+            assertThat(simulation.workload.listRefusalReasons())
+                    .contains(Refusal.OVERLOADED)
+                    .doesNotContain(Refusal.NO_MAJORITY);
+            repair.run();
+            restart.run();
+            if (upgrade != null) {
+                upgrade.finish(upgrade.waitForOutcome());
+            }
+        });
+    }
+
+    @Test
+    void operatorsWithoutLinksToEachOtherAreReportedAsALostMajority() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            List<Host> hosts = Scripts.listHosts(simulation.getActiveCluster().getOperators());
+            Runnable repair = FaultInjector.combineActions(List.of(
+                    simulation.injector.partitionHosts(hosts.subList(0, 1), hosts.subList(1, 3)),
+                    simulation.injector.partitionHosts(hosts.subList(1, 2), hosts.subList(2, 3))));
+            simulation.runForMs(1_200);
+
+            assertThat(simulation.workload.listRefusalReasons()).contains(Refusal.NO_MAJORITY);
             repair.run();
         });
     }
