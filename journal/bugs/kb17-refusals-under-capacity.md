@@ -9,6 +9,7 @@ restart. Some of the causes were removed then.
 
 **Cause.** Overload control reacts to delay and backlog. It does not tell an excess of requests from a slow leader that is about to be replaced.
 
-No further fix has been tried yet.
+A trace of the test below shows the refusals from `max_queue_delay_ms`, 500 ms, until the handover, by which time requests have waited over 900 ms. A higher limit would therefore turn
+refusals into unknown outcomes, which are worse for a trader. An earlier handover was not tried: handovers without a fault are [a bug already](kb18-false-no-majority.md).
 
 **Test.** `SlowOperatorTest.leaderWithACappedLinkCausesNoRefusal`, an expected failure. It covers the capped leader only.
