@@ -9,6 +9,8 @@ import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -44,7 +46,10 @@ class LocalClusterTest {
     void restartsAStoppedGatewayBeforeOneThatAnswersSlowly(@TempDir Path directory) throws IOException {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 2, 1, 60_000));
-        HttpServer slowGateway = HttpServer.create(Node.ofGateway(0).getStatusAddress(deployment), 0, "/", exchange -> {
+        var address = new InetSocketAddress(
+                InetAddress.getLoopbackAddress(),
+                Node.ofGateway(0).getStatusAddress(deployment).getPort());
+        HttpServer slowGateway = HttpServer.create(address, 0, "/", exchange -> {
             LockSupport.parkNanos(2 * StatusClient.POLL_TIMEOUT.toNanos());
             byte[] body = "{}".getBytes(StandardCharsets.UTF_8);
             exchange.sendResponseHeaders(200, body.length);
