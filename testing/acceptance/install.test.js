@@ -6,11 +6,12 @@ import { test } from "node:test";
 import { ROOT, createTemporaryDirectory, removeDirectory, runProgram } from "./deployment.js";
 
 /** Returns the script's exit code and its calls of systemctl. */
-async function runInstallation(checkExitCode) {
+async function runInstallation(checkExitCode, existingFileNames = []) {
   const directory = createTemporaryDirectory();
   try {
     cpSync(join(ROOT, "deploy/systemd"), join(directory, "deploy/systemd"), { recursive: true });
     mkdirSync(join(directory, "bin"));
+    existingFileNames.forEach((name) => writeFileSync(join(directory, name), ""));
     const scripts = {
       lucerna: `case "$*" in
         "host install bundle") echo "installed node=operator-1-0 fingerprint=00" ;;
@@ -49,4 +50,12 @@ test("the installation restarts no operator that the majority needs", async () =
   const { exitCode, calls } = await runInstallation(1);
   assert.equal(exitCode, 1);
   assert.doesNotMatch(calls, /restart/);
+});
+
+test("the installation removes the services of retired operators before it starts one", async () => {
+  const units = ["lucerna-operator@2-1.service", "lucerna-operator@21-1.service"];
+  const { exitCode, calls } = await runInstallation(0, ["cluster-2.retired", ...units]);
+  assert.equal(exitCode, 0);
+  assert.match(calls, /^disable lucerna-operator@2-1.service\nstop lucerna-operator@2-1.service\n.*restart/s);
+  assert.doesNotMatch(calls, /21-1/);
 });

@@ -64,15 +64,32 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the servers that are not running, and waits until every gateway accepts logins. */
     public LocalCluster start() {
         List<Node> nodes = listLocalNodes();
-        List<Node> stoppedNodes =
-                nodes.stream().filter(node -> findProcess(node).isEmpty()).toList();
-        statusClient.readStatuses(stoppedNodes).keySet().stream().findFirst().ifPresent(node -> {
-            throw new UserInputException("a server that was not started from " + deployment.directory()
-                    + " answers at the address of " + node.getName() + "; stop it first");
-        });
+        killRetiredOperators();
+        checkNoUnmanagedServer(nodes);
         nodes.forEach(this::startNode);
         waitUntilReady(nodes);
         return this;
+    }
+
+    /** Returns those of {@code nodes} at whose address a server answers that {@link #startNode} did not start. */
+    public List<Node> listUnmanagedNodes(List<Node> nodes) {
+        return statusClient.listOccupiedNodes(
+                nodes.stream().filter(node -> findProcess(node).isEmpty()).toList());
+    }
+
+    private void checkNoUnmanagedServer(List<Node> nodes) {
+        listUnmanagedNodes(nodes).stream().findFirst().ifPresent(node -> {
+            throw new UserInputException("a server that was not started from " + deployment.directory()
+                    + " answers at the address of " + node.getName() + "; stop it first");
+        });
+    }
+
+    /** A bundle can retire a cluster that still runs on this host, and give its ports to a later one. */
+    private void killRetiredOperators() {
+        deployment.listGenerations().stream()
+                .filter(generation -> Files.exists(deployment.getRetiredMarker(generation)))
+                .flatMap(generation -> Node.listOperators(deployment, generation).stream())
+                .forEach(this::killNode);
     }
 
     /** Starts the operators of a generation that was added to the deployment. */
@@ -160,6 +177,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Stops one server, starts it, and waits until it is ready. */
     public void restartNode(Node node) {
+        checkNoUnmanagedServer(List.of(node));
         stopNodes(List.of(node));
         startNode(node);
         waitUntilReady(List.of(node));
@@ -274,5 +292,6 @@ public final class LocalCluster implements AutoCloseable {
         List<Node> nodes = listNodes();
         nodes.forEach(node -> findProcess(node).ifPresent(ProcessHandle::destroyForcibly));
         nodes.forEach(this::killNode);
+        killRetiredOperators();
     }
 }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -80,6 +81,28 @@ public final class StatusClient {
     }
 
     private CompletableFuture<Optional<JsonNode>> requestStatus(Node node, Duration timeout) {
+        return requestAnyStatus(node, timeout).thenApply(reply -> reply.filter(status -> isStatusOf(node, status)));
+    }
+
+    /** An operator of a retired cluster can hold the ports of a later one. */
+    private static boolean isStatusOf(Node node, JsonNode status) {
+        return node.kind() != Node.Kind.OPERATOR
+                || (status.path("generation").asInt(node.generation()) == node.generation()
+                        && status.path("operatorId").asInt(node.id()) == node.id());
+    }
+
+    /** Returns those of {@code nodes} at whose address any server answers. */
+    List<Node> listOccupiedNodes(List<Node> nodes) {
+        List<CompletableFuture<Optional<JsonNode>>> replies = nodes.stream()
+                .map(node -> requestAnyStatus(node, COMMAND_TIMEOUT))
+                .toList();
+        return IntStream.range(0, nodes.size())
+                .filter(index -> replies.get(index).join().isPresent())
+                .mapToObj(nodes::get)
+                .toList();
+    }
+
+    private CompletableFuture<Optional<JsonNode>> requestAnyStatus(Node node, Duration timeout) {
         return requestDocument(node, "/status", timeout, JsonMapper.shared()::readTree);
     }
 

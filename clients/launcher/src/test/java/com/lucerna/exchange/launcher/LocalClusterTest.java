@@ -13,7 +13,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,17 +48,8 @@ class LocalClusterTest {
     void restartsAStoppedGatewayBeforeOneThatAnswersSlowly(@TempDir Path directory) throws IOException {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 2, 1, 60_000));
-        var address = new InetSocketAddress(
-                InetAddress.getLoopbackAddress(),
-                Node.ofGateway(0).getStatusAddress(deployment).getPort());
-        HttpServer slowGateway = HttpServer.create(address, 0, "/", exchange -> {
-            LockSupport.parkNanos(2 * StatusClient.POLL_TIMEOUT.toNanos());
-            byte[] body = "{}".getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-        });
-        slowGateway.start();
+        HttpServer slowGateway =
+                startStatusServer(deployment, Node.ofGateway(0), "{}", StatusClient.POLL_TIMEOUT.multipliedBy(2));
         try {
             assertThatThrownBy(() -> new LocalCluster(deployment, /* isDetached= */ false)
                             .restartInTurn(Node.listGateways(deployment), node -> {
@@ -66,5 +59,50 @@ class LocalClusterTest {
         } finally {
             slowGateway.stop(0);
         }
+    }
+
+    @Test
+    void reportsNoRestartOfAServerThatItDidNotStart(@TempDir Path directory) throws IOException {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        HttpServer gateway = startStatusServer(deployment, Node.ofGateway(0), "{}", Duration.ZERO);
+        try (var cluster = new LocalCluster(deployment, /* isDetached= */ false)) {
+            assertThatThrownBy(() -> cluster.restartNode(Node.ofGateway(0))).hasMessageContaining("stop it first");
+            assertThat(cluster.listUnmanagedNodes(cluster.listNodes())).containsExactly(Node.ofGateway(0));
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    @Test
+    void takesNoStatusFromAnOperatorOfAnotherCluster(@TempDir Path directory) throws IOException {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        List<Node> operators = Node.listOperators(deployment, 1);
+        List<HttpServer> servers = List.of(
+                startStatusServer(deployment, operators.get(0), "{\"generation\":7,\"operatorId\":0}", Duration.ZERO),
+                startStatusServer(deployment, operators.get(1), "{\"generation\":1,\"operatorId\":1}", Duration.ZERO));
+        try {
+            assertThat(new StatusClient(deployment).readStatuses(operators, StatusClient.COMMAND_TIMEOUT))
+                    .containsOnlyKeys(operators.get(1));
+        } finally {
+            servers.forEach(server -> server.stop(0));
+        }
+    }
+
+    private static HttpServer startStatusServer(Deployment deployment, Node node, String status, Duration delay)
+            throws IOException {
+        var address = new InetSocketAddress(
+                InetAddress.getLoopbackAddress(),
+                node.getStatusAddress(deployment).getPort());
+        HttpServer server = HttpServer.create(address, 0, "/", exchange -> {
+            LockSupport.parkNanos(delay.toNanos());
+            byte[] body = status.getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        return server;
     }
 }

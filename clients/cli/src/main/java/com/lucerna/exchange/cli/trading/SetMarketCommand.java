@@ -47,7 +47,7 @@ final class SetMarketCommand extends SignedCommand {
             names = "--tier",
             paramLabel = "NOTIONAL=LEVERAGE",
             description = "The highest leverage from this notional on; repeat it, starting at 0. Default: 0=10.")
-    private Map<BigDecimal, Integer> leverageByNotional = new TreeMap<>();
+    private Map<BigDecimal, Integer> leverageByNotional = new LinkedHashMap<>();
 
     @Override
     String addCommands(ExchangeClient client, AdminCommands commands) {
@@ -67,8 +67,9 @@ final class SetMarketCommand extends SignedCommand {
         }
         if (!leverageByNotional.isEmpty()) {
             var tiers = fields.putArray("tiers");
-            leverageByNotional.forEach(
-                    (notional, leverage) -> tiers.add(TomlFiles.toTree(createTier(notional, leverage))));
+            // Picocli replaces the field with a map in the order of the arguments.
+            new TreeMap<>(leverageByNotional)
+                    .forEach((notional, leverage) -> tiers.add(TomlFiles.toTree(createTier(notional, leverage))));
         }
         commands.setMarket(TomlFiles.convertTree(fields, MarketParameters.class, "market " + symbol));
         return fields.toPrettyString();

@@ -12,6 +12,7 @@ import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import com.lucerna.exchange.launcher.status.ClusterReport;
 import com.lucerna.exchange.launcher.status.ExchangeStatus;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -129,18 +130,28 @@ public final class ClusterCommand implements Subcommand {
         }
     }
 
-    @Command(name = "down", description = "Stop the servers on this machine. Their data stays.")
+    @Command(
+            name = "down",
+            description = "Stop the servers that 'cluster up' started on this machine. Their data stays.")
     static final class Down implements Runnable {
         @Mixin
         private final DeploymentOption deploymentOption = new DeploymentOption();
 
         @Override
         public void run() {
-            try (var cluster = new LocalCluster(deploymentOption.loadDeployment(), true)) {
+            var cluster = new LocalCluster(deploymentOption.loadDeployment(), true);
+            try (cluster) {
                 // A gateway of release 0.1.0 saves its fills only on SIGTERM.
                 cluster.stopNodes(Node.listGateways(cluster.getDeployment()));
             }
-            System.out.println("Stopped.");
+            List<String> runningNames = cluster.listUnmanagedNodes(cluster.listLocalNodes()).stream()
+                    .map(Node::getName)
+                    .toList();
+            System.out.println(
+                    runningNames.isEmpty()
+                            ? "Stopped."
+                            : "Not stopped, because 'lucerna cluster up' did not start them here: the servers at the addresses of "
+                                    + String.join(", ", runningNames) + ".");
         }
     }
 }

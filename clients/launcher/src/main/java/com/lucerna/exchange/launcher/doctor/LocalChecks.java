@@ -5,6 +5,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.Hosts;
 import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.launcher.provision.KeyChecks;
@@ -49,7 +50,7 @@ record LocalChecks(Deployment deployment) {
     private String checkFiles() {
         AuthorityTrustManager.load(deployment);
         SettingsCheck.checkAllTables(deployment);
-        int generation = deployment.listGenerations().getLast();
+        int generation = new LocalCluster(deployment, true).listGenerations().getLast();
         return "generation=" + generation + " fingerprint="
                 + TrustedKeys.collectForCluster(deployment, generation).computeFingerprint();
     }

@@ -47,9 +47,13 @@ public record Bundle(
         }
     }
 
+    public static Path getDirectory(Deployment deployment) {
+        return deployment.directory().resolve("bundles");
+    }
+
     /** Writes the current bundle of each server that holds its own keys, and returns their directory. */
     public static Path writeBundles(Deployment deployment) {
-        Path directory = deployment.directory().resolve("bundles");
+        Path directory = getDirectory(deployment);
         for (Node node : new LocalCluster(deployment, true).listNodes()) {
             KeyDirectory keys = deployment.getKeys(node.getName());
             if (Files.exists(keys.getPublicKeysFile())) {

@@ -151,7 +151,10 @@ public final class DeploymentBuilder {
     /** Adds the registry's mirror as a server on {@code host}, or moves it there. */
     public static void addMirror(Deployment deployment, String host, Provisioner provisioner) {
         var builder = new DeploymentBuilder(deployment, provisioner);
-        MirrorConfig mirror = builder.planMirror(host);
+        MirrorConfig planned = builder.planMirror(host);
+        MirrorConfig mirror = MirrorConfig.findConfig(deployment)
+                .filter(existing -> existing.host().equals(host))
+                .orElse(planned);
         builder.provisionNodes(deployment);
         TomlFiles.write(MirrorConfig.getFile(deployment), mirror);
         builder.finishNodes(deployment);

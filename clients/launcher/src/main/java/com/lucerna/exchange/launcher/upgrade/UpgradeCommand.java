@@ -11,6 +11,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.BundleInstaller;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -183,12 +184,16 @@ public final class UpgradeCommand implements Subcommand {
                             description = "Default: the one that the newest took over from.")
                     @Nullable
                     Integer generation) {
-        var upgrade = new Upgrade(attachCluster(deployment));
+        LocalCluster cluster = attachCluster(deployment);
+        var upgrade = new Upgrade(cluster);
         int retired = generation == null
                 ? upgrade.getStatus(upgrade.findCandidateGeneration()).oldGeneration()
                 : generation;
         upgrade.retire(retired);
         System.out.println("Retired generation " + retired + ". Stop its operators on other hosts, if it has any.");
+        if (Files.isDirectory(Bundle.getDirectory(cluster.getDeployment()))) {
+            System.out.println("Give each host its new bundle from " + Bundle.writeBundles(cluster.getDeployment()));
+        }
     }
 
     @Command(name = "rules-version", description = "Print the newest rules version of this release.")

@@ -100,6 +100,30 @@ class BundleTest {
     }
 
     @Test
+    void repeatedKeyChangeWritesAMissingPin() throws IOException {
+        Path pinFile = administrator.directory().resolve("pinned-keys/operator-1-0");
+        String oldPin = Files.readString(pinFile);
+        installBundle("operator-1-0");
+        generateKeys("operator-1-0", "operator-1-0");
+        DeploymentBuilder.replaceKeys(administrator, List.of(Node.ofOperator(1, 0)), provisioner);
+        String expectedPin = Files.readString(pinFile);
+        Files.writeString(pinFile, oldPin);
+
+        DeploymentBuilder.replaceKeys(administrator, List.of(Node.ofOperator(1, 0)), provisioner);
+
+        assertThat(Files.readString(pinFile)).isEqualTo(expectedPin).isNotEqualTo(oldPin);
+    }
+
+    @Test
+    void repeatedAdditionOfTheMirrorKeepsItsPorts() {
+        var expectedAddress = Node.MIRROR.getStatusAddress(administrator);
+
+        DeploymentBuilder.addMirror(administrator, "127.0.0.3", provisioner);
+
+        assertThat(Node.MIRROR.getStatusAddress(administrator)).isEqualTo(expectedAddress);
+    }
+
+    @Test
     void outdatedBundleUndoesNoRevocation() {
         assertOutdatedBundleIsRefused("revocation", () -> {
             generateKeys("other-host", "gateway-0");

@@ -165,6 +165,13 @@ final class AdministrationTest {
         assertThat(runCommand("admin create-account").expectSuccess()).startsWith("account=4194302 ");
     }
 
+    @Test
+    void acceptsTiersInAnyOrder() {
+        assertThat(runCommand("admin set-market TEST-USD --tier 1000000000=5 --tier 0=10")
+                        .expectSuccess())
+                .containsSubsequence("100000", "200000");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "set-market TEST-USD taker_fee_ppm=10001, taker_fee_ppm",

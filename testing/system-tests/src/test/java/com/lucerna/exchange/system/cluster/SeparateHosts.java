@@ -107,6 +107,7 @@ public final class SeparateHosts implements AutoCloseable {
                 TestExchange.TIMEOUT,
                 () -> upgrade.findPendingAnnouncement().isEmpty());
         runCommand(Deployment.ADMINISTRATOR_NAME, 0, "upgrade retire");
+        assertThat(getBundle("operator-2-0")).content().contains("cluster-1.retired");
     }
 
     /** Runs {@code command} in this process, with the directory of {@code nodeName}. Returns its errors and reports. */
