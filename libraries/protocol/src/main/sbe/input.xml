@@ -74,11 +74,17 @@
     <field name="durationMs" id="1" type="int32"/>
   </sbe:message>
   <!-- A DisconnectInput without a clean logout, with the leader's time (OperatorStatus.timeMs) at which the connection
-       ended. A gateway sends it only to a leader that runs rules version 4 or later. -->
+       ended. A gateway sends it only to a leader that runs rules version 4 or later. It sends timeMs relative to the
+       sending, so at most 0, and the leader adds its time of receipt. -->
   <sbe:message name="TimedDisconnectInput" id="108" sinceVersion="3">
     <field name="sessionId" id="1" type="int32"/>
     <field name="connectionId" id="2" type="int32"/>
     <field name="timeMs" id="3" type="int64"/>
+  </sbe:message>
+  <!-- A ShardLostInput that the leader logs for a shard whose connections ended elapsedMs earlier. -->
+  <sbe:message name="TimedShardLostInput" id="115" sinceVersion="3">
+    <field name="shardId" id="1" type="uint16"/>
+    <field name="elapsedMs" id="2" type="int32"/>
   </sbe:message>
   <!-- Logged by the leader, before the gateways' inputs, in each batch that it appends while its state is near the
        limit of its memory. -->

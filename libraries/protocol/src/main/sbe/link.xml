@@ -46,6 +46,7 @@
     <field name="probeId" id="30" type="OptionalInt64" sinceVersion="2" description="Unless 0, asks for a ProbeReply"/>
     <field name="isElected" id="31" type="Flag" sinceVersion="2" description="It leads the active cluster, whether or not it is ready for inputs, or is in an election among a connected majority"/>
     <field name="rulesVersion" id="80" type="OptionalInt32" sinceVersion="3" description="The rules under which a leader logs inputs"/>
+    <field name="disconnectRequestId" id="81" type="OptionalInt64" sinceVersion="3" description="Unless 0, the leader awaits a DisconnectReport"/>
   </sbe:message>
   <!-- Answers an OperatorStatus or a PeerStatus at once, so that its sender can time the link. -->
   <sbe:message name="ProbeReply" id="185" sinceVersion="2">
@@ -62,6 +63,13 @@
   <sbe:message name="Inputs" id="172">
     <field name="generation" id="1" type="int32"/>
     <field name="term" id="2" type="int64"/>
+    <data name="inputs" id="3" type="LongBytes"/>
+  </sbe:message>
+  <!-- Answers OperatorStatus.disconnectRequestId, in one or more frames. inputs is a SourceInput and a TimedDisconnectInput
+       for each unconfirmed disconnect that starts cancel-on-disconnect. The leader logs them before all other inputs. -->
+  <sbe:message name="DisconnectReport" id="184" sinceVersion="3">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="isLast" id="2" type="Flag"/>
     <data name="inputs" id="3" type="LongBytes"/>
   </sbe:message>
   <!-- Verified output records with the GATEWAY route of this shard. (term, logIndex) is the watermark that the shard

@@ -7,7 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 
-/** Sends {@code CutOff} to the subscribers of a stalled feed, and later closes their connections unless that would start cancel-on-disconnect. */
+/**
+ * Sends {@code CutOff} to the subscribers of a stalled feed, and later closes their connections unless that would start
+ * cancel-on-disconnect. Sessions with cancel-on-disconnect get it without a feed too, so that they move before the leader ends them.
+ */
 final class FeedStallMonitor {
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
@@ -19,14 +22,24 @@ final class FeedStallMonitor {
     private final ShardParts parts;
     private final ShardFeeds feeds;
     private long nextCheckNs;
+    private long nextWarningNs;
 
     FeedStallMonitor(ShardParts parts, ShardFeeds feeds) {
         this.parts = parts;
         this.feeds = feeds;
         nextCheckNs = parts.getTimeNs();
+        nextWarningNs = nextCheckNs;
     }
 
     void pollTimers(long nowNs) {
+        if (nowNs - nextWarningNs >= 0
+                && (parts.cluster().isIsolated(nowNs) || parts.admission().isMajorityLost())) {
+            nextWarningNs = nowNs + CHECK_INTERVAL_NS;
+            parts.clients().copyConnections().stream()
+                    .filter(client -> client.cancelsOnDisconnect && client.state == ClientConnection.State.ACTIVE)
+                    .forEach(
+                            client -> parts.output().send(client, parts.output().begin(new CutOffEncoder())));
+        }
         if (nowNs - nextCheckNs < 0) {
             return;
         }

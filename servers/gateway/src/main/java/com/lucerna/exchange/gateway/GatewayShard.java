@@ -46,6 +46,7 @@ public final class GatewayShard implements Agent {
     private final ClusterLinks cluster;
     private final InputQueue queue;
     private final InputSender sender;
+    private final PendingDisconnects disconnects;
     private final OverloadControl overload;
     private final AdmissionControl admission;
     private final InputThrottle throttle;
@@ -81,13 +82,14 @@ public final class GatewayShard implements Agent {
         queue = new InputQueue(settings);
         throttle = new InputThrottle(settings);
         sender = new InputSender(shardId, queue, cluster, metrics, nextTickNs);
+        disconnects = new PendingDisconnects(shardId, queue);
         overload = new OverloadControl(nextTickNs);
         admission = new AdmissionControl(settings, queue, sender, cluster, overload);
         output = new ClientOutput(clock, metrics, this::checkClientQueue);
         clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection, this::revalidateSession);
         feeds = new ShardFeeds(gateway, linkContext, cluster, random, clusterListener);
         var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, throttle, clients, output);
-        sessions = new SessionService(gateway, parts, random, this::releaseConnection);
+        sessions = new SessionService(gateway, parts, disconnects, random, this::releaseConnection);
         balancer = new SessionBalancer(output, nextTickNs);
         var intake = new RequestIntake(parts, balancer);
         stallMonitor = new FeedStallMonitor(parts, feeds);
@@ -257,6 +259,11 @@ public final class GatewayShard implements Agent {
             clients.requestRevalidation();
             sender.resendAll(clock.nanoTime());
             reads.resendQueries(/* isToLeader= */ true);
+        }
+
+        @Override
+        public void onDisconnectRequest(OperatorLink leader, long requestId) {
+            disconnects.sendReport(leader, requestId, clock.nanoTime());
         }
 
         @Override

@@ -151,7 +151,7 @@ final class InputSender {
                     MessageWriter.beginMessage(timedDisconnectEncoder, frame, messageOffset)
                             .sessionId(disconnectDecoder.sessionId())
                             .connectionId(disconnectDecoder.connectionId())
-                            .timeMs(cluster.getLogTimeMs() - ageMs);
+                            .timeMs(-ageMs);
                 } else {
                     frame.putBytes(
                             messageOffset, queue.getBuffer(), queue.getMessageOffset(sendPosition), messageLength);

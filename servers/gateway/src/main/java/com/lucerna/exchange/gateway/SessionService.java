@@ -51,6 +51,7 @@ final class SessionService {
 
     private final Gateway gateway;
     private final ShardParts parts;
+    private final PendingDisconnects disconnects;
     private final RandomGenerator random;
     private final Consumer<ClientConnection> releaseConnection;
     private final Map<Long, PendingLogin> loginsById = new HashMap<>();
@@ -62,9 +63,14 @@ final class SessionService {
     private long nextLoginId;
 
     SessionService(
-            Gateway gateway, ShardParts parts, RandomGenerator random, Consumer<ClientConnection> releaseConnection) {
+            Gateway gateway,
+            ShardParts parts,
+            PendingDisconnects disconnects,
+            RandomGenerator random,
+            Consumer<ClientConnection> releaseConnection) {
         this.gateway = gateway;
         this.parts = parts;
+        this.disconnects = disconnects;
         this.random = random;
         this.releaseConnection = releaseConnection;
         nextLoginId = random.nextLong();
@@ -335,7 +341,10 @@ final class SessionService {
                 .sessionId(client.sessionId)
                 .connectionId(client.connectionId)
                 .isCleanLogout(isCleanLogout ? Flag.YES : Flag.NO);
-        parts.queue().commit(disconnectEncoder, InputQueue.AWAITING_BARRIER, 0, parts.getTimeNs());
+        long entry = parts.queue().commit(disconnectEncoder, InputQueue.AWAITING_BARRIER, 0, parts.getTimeNs());
+        if (client.cancelsOnDisconnect && !isCleanLogout) {
+            disconnects.addDisconnect(entry, client, parts.getTimeNs());
+        }
     }
 
     /** Ends the logins that have waited too long. Only one that never left this shard can be refused. */

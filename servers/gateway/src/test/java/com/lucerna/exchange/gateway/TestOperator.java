@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.DisconnectReportDecoder;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyEncoder;
@@ -155,7 +156,7 @@ final class TestOperator {
                 case LinkQueryDecoder.TEMPLATE_ID ->
                     queryIds.add(wrapDecoder(new LinkQueryDecoder(), frame, 0).readId());
                 case WitnessReplyDecoder.TEMPLATE_ID -> received.add(TestMessages.describe(frame, 0));
-                case ProbeReplyDecoder.TEMPLATE_ID -> {}
+                case ProbeReplyDecoder.TEMPLATE_ID, DisconnectReportDecoder.TEMPLATE_ID -> {}
                 default -> assertThat(Messages.getTemplateId(frame, 0)).isEqualTo(ShardHelloDecoder.TEMPLATE_ID);
             }
         }

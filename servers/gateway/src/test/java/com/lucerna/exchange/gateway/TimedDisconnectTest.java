@@ -2,14 +2,15 @@ package com.lucerna.exchange.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import com.lucerna.exchange.protocol.sbe.CutOffDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import org.junit.jupiter.api.Test;
 
 final class TimedDisconnectTest {
     private final ShardFixture fixture = ShardFixture.createStarted();
 
     @Test
-    void resendsADisconnectWithItsFirstTimeOnlyToALeaderWhoseRulesKnowIt() {
+    void resendsADisconnectWithItsAgeOnlyToALeaderWhoseRulesKnowIt() {
         fixture.operators.get(0).rulesVersion = 4;
         fixture.operators.get(1).rulesVersion = 3;
         fixture.operators.get(2).rulesVersion = 4;
@@ -17,13 +18,29 @@ final class TimedDisconnectTest {
         fixture.advance(100);
         client.link.close();
         fixture.advance(2);
-        List<String> firstInputs = fixture.leader.takeReceived();
-        assertThat(firstInputs).singleElement().asString().startsWith("disconnect timeMs=");
+        assertThat(fixture.leader.takeReceived()).containsExactly("disconnect timeMs=0");
 
         fixture.advance(3_000);
         fixture.electLeader(1);
         assertThat(fixture.leader.takeReceived()).containsExactly("disconnect clean=NO");
         fixture.electLeader(2);
-        assertThat(fixture.leader.takeReceived()).isEqualTo(firstInputs);
+        assertThat(fixture.leader.takeReceived()).containsExactly("disconnect timeMs=-3001");
+    }
+
+    @Test
+    void tellsOnlyAnIdleSessionWithCancelOnDisconnectThatTheGatewayIsCutOff() {
+        TestClient other = fixture.logIn(1, 0);
+        var client = new TestClient(fixture);
+        client.cancelOnDisconnect = Flag.YES;
+        client.send(client.encodeLogin(ShardFixture.KEY));
+        fixture.leader.takeReceived();
+        fixture.acceptLogin(client, 2, 0);
+        client.takeReceived();
+
+        fixture.operators.forEach(operator -> operator.isFrozen = true);
+        fixture.advance(310);
+
+        assertThat(client.takeReceived()).containsExactly("template " + CutOffDecoder.TEMPLATE_ID);
+        assertThat(other.takeReceived()).isEmpty();
     }
 }

@@ -74,6 +74,16 @@ final class ClockDifferentialTest {
                 int accountId = draws.pickElement(ACCOUNT_IDS);
                 if (draws.drawChance(0.15)) {
                     LoginOutputDecoder login = driver.logInKey(accountId, true);
+                    if (index % 3 == 0) {
+                        EncodedMessage lateDisconnect = Inputs.encodeTimedDisconnect(
+                                login.sessionId(), login.connectionId(), driver.getTimeMs() - 500L * (index % 5));
+                        stepMs = advanceClocks(driver, draws, stepMs, 4_000);
+                        login = driver.logInKey(accountId, true);
+                        driver.executeInputs(
+                                driver.encodeNextRequests(
+                                        accountId, List.of(drawPriceOrOrder(draws, driver.getTimeMs()))),
+                                lateDisconnect);
+                    }
                     driver.executeInputs(
                             index % 2 == 0
                                     ? Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false)

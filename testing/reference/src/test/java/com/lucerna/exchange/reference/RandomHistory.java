@@ -264,6 +264,7 @@ final class RandomHistory {
             return clockDraws.drawChance(0.5)
                     ? clockDraws.pickOne(
                             Inputs.encodeMemoryPressure(),
+                            Inputs.encodeTimedShardLost(client.sessionId % 2, client.connectionId % 3 * 500 - 100),
                             Inputs.encodeOutage(clockDraws.distortInt(clockDraws.pickOne(0, 700, 6_000))))
                     : Inputs.encodeTimedDisconnect(
                             client.sessionId,

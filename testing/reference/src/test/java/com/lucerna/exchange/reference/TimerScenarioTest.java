@@ -2,7 +2,6 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -69,7 +68,6 @@ final class TimerScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "found-core-04", message = "the book after an absence of 12 s")
     void overdueDisconnectCancelsAfterALoginThatOvertookIt() {
         EncodedMessage disconnect = placeBidAndEncodeDisconnect(0);
         driver.setTimeMs(driver.getTimeMs() + 12_000);
@@ -80,6 +78,31 @@ final class TimerScenarioTest extends ScenarioSupport {
                 disconnect);
         driver.advanceTime(750);
         assertThat(describeBook()).as("the book after an absence of 12 s").isEqualTo("|");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1749, 1@100 2@99 |", "1750, 2@99 |"})
+    void lateDisconnectCancelsOnlyOrdersFromBeforeALoginAfterTheGracePeriod(long absenceMs, String expectedBook) {
+        EncodedMessage disconnect = placeBidAndEncodeDisconnect(0);
+        driver.setTimeMs(driver.getTimeMs() + absenceMs);
+        driver.logInKey(A, true);
+        placeOrder(A, Side.BUY, 2, 99);
+        driver.advanceTime(3_000);
+
+        driver.executeInputs(disconnect, disconnect);
+        driver.drainPendingWork();
+        assertThat(describeBook()).isEqualTo(expectedBook);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-5, 750", "0, 750", "700, 50"})
+    void timeSinceTheExitOfAShardCountsTowardTheGracePeriod(int elapsedMs, long remainingMs) {
+        placeBidAndEncodeDisconnect(0);
+        driver.executeInputs(Inputs.encodeTimedShardLost(0, elapsedMs));
+        driver.advanceTime(remainingMs - 1);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
     }
 
     private EncodedMessage placeBidAndEncodeDisconnect(long offsetMs) {

@@ -65,6 +65,7 @@ public final class ExchangeState {
             globalTable.prepareWrite(global);
             if (rulesVersion < RulesVersion.V4) {
                 unconfirmedStep.endStep(/* isUndone= */ false);
+                sessions.clearSupersessions();
             }
             if (rulesVersion < RulesVersion.V3) {
                 knownOrders.clearLaterFields();

@@ -311,7 +311,7 @@ public final class OpenOrders {
     }
 
     /** As {@link #voidOrders}, but leaves the orders after {@code lastOrderId} open, and takes time for each of those. */
-    void voidOrdersUpTo(long position, int side, OrderReason reason, long lastOrderId) {
+    public void voidOrdersUpTo(long position, int side, OrderReason reason, long lastOrderId) {
         long sideBlock = PositionRecord.getSideBlock(position, side);
         long voidOrderId = PositionRecord.getVoidOrderId(position, side);
         long firstActive = PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock) == 0

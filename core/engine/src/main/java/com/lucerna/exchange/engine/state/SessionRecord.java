@@ -40,6 +40,12 @@ public final class SessionRecord {
     public static final Field.Int64 CONNECTION_NUMBER = LAYOUT.addInt64("connectionNumber");
     public static final Field.Int64 LOGIN_ID = LAYOUT.addInt64("loginId");
     public static final Field.Int64 TIMER_DEADLINE_MS = LAYOUT.addInt64("timerDeadlineMs");
+    /** The steady time at which the present connection replaced one with cancel-on-disconnect, or 0. */
+    public static final Field.Int64 SUPERSEDED_TIME_MS = LAYOUT.addInt64("supersededTimeMs");
+
+    /** The last order id at that time, or 0. */
+    public static final Field.Int64 SUPERSEDED_ORDER_ID = LAYOUT.addInt64("supersededOrderId");
+
     public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
     /** What an {@link UnconfirmedStep} has done to the armed timer. It is 0 outside one. */
@@ -62,8 +68,10 @@ public final class SessionRecord {
                     TIMER_DEADLINE_MS,
                     LAST_SEQUENCE,
                     CONFIRMED_SEQUENCE,
-                    STEP_STATE))
-            .introduceFields(RulesVersion.V4, STEP_STATE);
+                    STEP_STATE,
+                    SUPERSEDED_TIME_MS,
+                    SUPERSEDED_ORDER_ID))
+            .introduceFields(RulesVersion.V4, STEP_STATE, SUPERSEDED_TIME_MS, SUPERSEDED_ORDER_ID);
 
     private SessionRecord() {}
 }

@@ -102,4 +102,18 @@ public final class Sessions {
     long getLiveBytes() {
         return (long) keyCount * KeyRecord.LAYOUT.getRecordBytes() + table.getLiveBytes() + results.getLiveBytes();
     }
+
+    /** Sets what a late disconnect of the session's previous connection needs. Both values are 0 if it needs nothing. */
+    public void setSupersession(long session, long timeMs, long lastOrderId) {
+        table.prepareWrite(session);
+        SessionRecord.SUPERSEDED_TIME_MS.set(session, timeMs);
+        SessionRecord.SUPERSEDED_ORDER_ID.set(session, lastOrderId);
+    }
+
+    /** For a return to rules version 3, whose snapshots lack those fields. */
+    void clearSupersessions() {
+        for (int sessionId = 1; sessionId <= getSessionCount(); sessionId++) {
+            setSupersession(table.getRecord(sessionId), 0, 0);
+        }
+    }
 }

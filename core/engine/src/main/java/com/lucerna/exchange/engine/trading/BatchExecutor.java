@@ -41,6 +41,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import org.agrona.DirectBuffer;
 
 /** Wires the rules to one state, and runs the steps of a batch. */
@@ -67,6 +68,7 @@ public final class BatchExecutor {
     private final DisconnectInputDecoder disconnect = new DisconnectInputDecoder();
     private final DepositInputDecoder deposit = new DepositInputDecoder();
     private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
+    private final TimedShardLostInputDecoder timedShardLost = new TimedShardLostInputDecoder();
     private final OutageInputDecoder outage = new OutageInputDecoder();
     private final TimedDisconnectInputDecoder timedDisconnect = new TimedDisconnectInputDecoder();
     private int shardId;
@@ -213,7 +215,13 @@ public final class BatchExecutor {
             case DepositInputDecoder.TEMPLATE_ID -> ledger.creditDeposit(input.wrapDecoder(deposit, message));
             case ShardLostInputDecoder.TEMPLATE_ID -> {
                 connections.endSessionsOfShard(
-                        input.wrapDecoder(shardLost, message).shardId());
+                        input.wrapDecoder(shardLost, message).shardId(), 0);
+                OutageGrace.recordShardLoss(state);
+            }
+            case TimedShardLostInputDecoder.TEMPLATE_ID -> {
+                input.wrapDecoder(timedShardLost, message);
+                connections.endSessionsOfShard(timedShardLost.shardId(), Math.max(0, timedShardLost.elapsedMs()));
+                massCancels.fireDueTimers();
                 OutageGrace.recordShardLoss(state);
             }
             default -> {}

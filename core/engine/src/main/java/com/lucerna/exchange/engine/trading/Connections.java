@@ -2,14 +2,17 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
@@ -17,6 +20,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
@@ -81,27 +85,48 @@ final class Connections {
 
     /** The timer may be due afterwards. */
     void disconnectSession(TimedDisconnectInputDecoder disconnect) {
+        long delayMs = RuleClocks.getLatestMs(state.global) - Math.max(0, disconnect.timeMs());
+        // The leader may have set the time before a step of the clocks.
+        long stepMs = delayMs > TOLERATED_DISCONNECT_DELAY_MS ? state.unconfirmedStep.findStepWithin(delayMs) : 0;
+        long usedGraceMs = delayMs - stepMs - TOLERATED_DISCONNECT_DELAY_MS;
         long session = findConnectedSession(disconnect.sessionId(), disconnect.connectionId());
-        if (session != NO_RECORD) {
-            long latestMs = RuleClocks.getLatestMs(state.global);
-            long delayMs = latestMs - Math.max(0, disconnect.timeMs());
-            // A gateway learns of a step of the clocks late, so its time may be from before the step.
-            long stepMs = delayMs > TOLERATED_DISCONNECT_DELAY_MS ? state.unconfirmedStep.findStepWithin(delayMs) : 0;
-            markDisconnected(
-                    session,
-                    false,
-                    Math.max(delayMs - stepMs, TOLERATED_DISCONNECT_DELAY_MS) - TOLERATED_DISCONNECT_DELAY_MS);
-            if (stepMs > 0) {
-                state.unconfirmedStep.backdateDisconnect(session);
-            }
+        if (session == NO_RECORD) {
+            cancelAfterLateLogin(disconnect, usedGraceMs);
+            return;
+        }
+        markDisconnected(session, false, Math.max(0, usedGraceMs));
+        if (stepMs > 0) {
+            state.unconfirmedStep.backdateDisconnect(session);
         }
     }
 
-    void endSessionsOfShard(int shardId) {
+    /** Cancels the orders from before a login that overtook this disconnect, if the grace period had ended by then. */
+    private void cancelAfterLateLogin(TimedDisconnectInputDecoder disconnect, long usedGraceMs) {
+        long session = sessions.findSession(disconnect.sessionId());
+        if (session == NO_RECORD
+                || SessionRecord.SUPERSEDED_TIME_MS.get(session) == 0
+                || SessionRecord.CONNECTION_ID.get(session) - 1 != disconnect.connectionId()) {
+            return;
+        }
+        long sinceLoginMs = state.getSteadyMs() - SessionRecord.SUPERSEDED_TIME_MS.get(session);
+        if (usedGraceMs < sinceLoginMs + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global)) {
+            return;
+        }
+        long lastOrderId = SessionRecord.SUPERSEDED_ORDER_ID.get(session);
+        for (Market market : state.markets.getListedMarkets()) {
+            long position = state.accounts.getPosition(SessionRecord.ACCOUNT_ID.get(session), market.id);
+            state.openOrders.voidOrdersUpTo(position, Sides.BUY, OrderReason.DISCONNECT, lastOrderId);
+            state.openOrders.voidOrdersUpTo(position, Sides.SELL, OrderReason.DISCONNECT, lastOrderId);
+        }
+        sessions.setSupersession(session, 0, 0);
+    }
+
+    /** With a positive {@code usedGraceMs}, timers may be due afterwards. */
+    void endSessionsOfShard(int shardId, long usedGraceMs) {
         for (int sessionId = 1; sessionId <= sessions.getSessionCount(); sessionId++) {
             long session = sessions.table.getRecord(sessionId);
             if (SessionRecord.SHARD_ID.get(session) == shardId) {
-                endSession(session, SessionEndReason.GATEWAY_LOST);
+                endSession(session, SessionEndReason.GATEWAY_LOST, usedGraceMs);
             }
         }
     }
@@ -109,13 +134,20 @@ final class Connections {
     void endSessionsOfKey(long key) {
         long session = KeyRecord.SESSIONS.findFirst(sessions.table.getAddress(), key);
         for (; session != NO_RECORD; session = KeyRecord.SESSIONS.findNext(sessions.table.getAddress(), session)) {
-            endSession(session, SessionEndReason.KEY_REVOKED);
+            endSession(session, SessionEndReason.KEY_REVOKED, 0);
         }
     }
 
     private void connectSession(LoginInputDecoder login, int shardId, long session) {
         if (isConnected(session)) {
             emitSessionEnded(session, SessionEndReason.SUPERSEDED);
+        }
+        if (state.hasRules(RulesVersion.V4)
+                && isConnected(session)
+                && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
+            sessions.setSupersession(session, state.getSteadyMs(), GlobalRecord.LAST_ORDER_ID.get(state.global));
+        } else {
+            sessions.setSupersession(session, 0, 0);
         }
         state.timers.disarmDisconnectTimer(session);
         sessions.table.prepareWrite(session);
@@ -147,9 +179,9 @@ final class Connections {
                 .status(status);
     }
 
-    private void endSession(long session, SessionEndReason reason) {
+    private void endSession(long session, SessionEndReason reason, long usedGraceMs) {
         if (isConnected(session)) {
-            markDisconnected(session, false, 0);
+            markDisconnected(session, false, usedGraceMs);
             emitSessionEnded(session, reason);
         }
     }

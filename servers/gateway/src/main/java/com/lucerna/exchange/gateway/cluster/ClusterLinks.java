@@ -40,6 +40,9 @@ public final class ClusterLinks {
         /** A leader is ready, and may lack any input or query that was sent before. */
         void onLeaderChange();
 
+        /** The leader logs nothing until this shard has sent it a {@code DisconnectReport}. */
+        void onDisconnectRequest(OperatorLink leader, long requestId);
+
         /** Delivers verified output records for this shard. */
         void onOutputs(DirectBuffer buffer, int offset, int length);
 
@@ -409,7 +412,12 @@ public final class ClusterLinks {
             switch (templateId) {
                 case OutputsDecoder.TEMPLATE_ID -> onOutputs(wrapDecoder(outputsDecoder, buffer, offset));
                 case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
-                case OperatorStatusDecoder.TEMPLATE_ID -> onStatus(source);
+                case OperatorStatusDecoder.TEMPLATE_ID -> {
+                    onStatus(source);
+                    if (source.equals(leader) && source.getDisconnectRequestId() != 0) {
+                        listener.onDisconnectRequest(source, source.getDisconnectRequestId());
+                    }
+                }
                 case CommitNoticeDecoder.TEMPLATE_ID ->
                     onCommitNotice(source, wrapDecoder(new CommitNoticeDecoder(), buffer, offset));
                 case WitnessRequestDecoder.TEMPLATE_ID ->

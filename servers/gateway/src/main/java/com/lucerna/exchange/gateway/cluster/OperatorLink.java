@@ -101,6 +101,7 @@ public final class OperatorLink {
     private long verifiedPosition;
     private long timeMs;
     private int rulesVersion;
+    private long disconnectRequestId;
     private int unusableMask;
 
     public OperatorLink(Context context, InetSocketAddress address, PeerIdentity identity, Handler handler) {
@@ -264,6 +265,10 @@ public final class OperatorLink {
         unusableMask = mask;
     }
 
+    long getDisconnectRequestId() {
+        return disconnectRequestId;
+    }
+
     boolean isElected() {
         return isElected;
     }
@@ -287,6 +292,7 @@ public final class OperatorLink {
         verifiedPosition = status.verifiedPosition();
         timeMs = status.timeMs();
         rulesVersion = status.rulesVersion();
+        disconnectRequestId = status.disconnectRequestId();
         isElected = status.isElected() == Flag.YES;
         isControlLinkOffered = status.probeId() != 0;
         if (status.probeId() != 0) {

@@ -23,7 +23,8 @@ final class InputValidator {
     private final SourceInputDecoder sourceDecoder = new SourceInputDecoder();
     private final ShardLostInputDecoder lostDecoder = new ShardLostInputDecoder();
 
-    void checkInputs(int shardId, DirectBuffer buffer, int offset, int length) {
+    /** Returns whether the list has a {@code TimedDisconnectInput}. */
+    boolean checkInputs(int shardId, DirectBuffer buffer, int offset, int length) {
         if (length > MAX_INPUTS_BYTES || MessageList.countMessages(buffer, offset, length) < 1) {
             throw new MalformedFrameException(
                     "inputs of length=" + length + " are not a message list of 1 to " + MAX_INPUTS_BYTES + " bytes");
@@ -32,8 +33,10 @@ final class InputValidator {
             throw new MalformedFrameException("inputs do not start with a SourceInput");
         }
 
+        boolean hasTimedDisconnect = false;
         for (int item = offset; item < offset + length; item = MessageList.getNextItemOffset(buffer, item)) {
             input.wrap(buffer, item + MessageList.LENGTH_BYTES, MessageList.getMessageLength(buffer, item));
+            hasTimedDisconnect |= input.getTemplateId() == TimedDisconnectInputDecoder.TEMPLATE_ID;
             int namedShardId = switch (input.getTemplateId()) {
                 case RequestsInputDecoder.TEMPLATE_ID,
                         LoginInputDecoder.TEMPLATE_ID,
@@ -49,5 +52,6 @@ final class InputValidator {
                 throw new MalformedFrameException("shardId=" + shardId + " sent an input of shardId=" + namedShardId);
             }
         }
+        return hasTimedDisconnect;
     }
 }

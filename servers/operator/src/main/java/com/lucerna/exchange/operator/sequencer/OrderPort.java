@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
@@ -16,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectReportDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
@@ -38,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +65,7 @@ public final class OrderPort extends FrameListener {
     private final @Nullable Shard[] shardsById;
     private final ShardWatchdog watchdog;
     private final InputValidator validator = new InputValidator();
+    private final DisconnectTimes disconnectTimes = new DisconnectTimes();
     private final FrameWriter writer = new FrameWriter();
     private final OperatorStatusEncoder statusEncoder = new OperatorStatusEncoder();
     private final InputsDecoder inputsDecoder = new InputsDecoder();
@@ -130,7 +134,7 @@ public final class OrderPort extends FrameListener {
                 }
             }
         }
-        if (latest.isSameAs(status) && nowNs - nextStatusNs < 0) {
+        if (!sequencer.pollDisconnectRequest(shards, nowNs) && latest.isSameAs(status) && nowNs - nextStatusNs < 0) {
             return;
         }
         boolean hasPaused = nowNs - nextStatusNs > 10 * ServingStatus.INTERVAL_NS;
@@ -147,6 +151,7 @@ public final class OrderPort extends FrameListener {
         }
         for (Shard shard : shards) {
             checkShard(shard, nowNs);
+            checkExit(shard, !hasPaused && !isNewLeader, nowNs);
             if (isNewLeader) {
                 introduceLog(shard);
             }
@@ -166,6 +171,18 @@ public final class OrderPort extends FrameListener {
         if (shard.link != null && shard.link.getQueuedBytes() > spec.settings().maxLinkQueueBytes()) {
             LOG.warn("Closing the link of gateway shardId={}, which does not read its outputs", shard.id);
             shard.closeLink();
+        }
+    }
+
+    private void checkExit(Shard shard, boolean isCheckContinuous, long nowNs) {
+        boolean wasServing = isCheckContinuous
+                && sequencer.getRulesVersion() >= RulesVersion.V4
+                && status.admission() != Admission.NONE;
+        long downTimeMs = shard.exitDetector.pollDownTimeMs(wasServing, nowNs);
+        if (downTimeMs > 0) {
+            LOG.info("Disconnecting the sessions of the stopped gateway shardId={}", shard.id);
+            shard.isLossLogged = true;
+            sequencer.offerShardExit(shard.id, downTimeMs);
         }
     }
 
@@ -189,6 +206,7 @@ public final class OrderPort extends FrameListener {
         status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLatestTimeMs())
                 .historyId(spec.historyId())
                 .rulesVersion(sequencer.getRulesVersion())
+                .disconnectRequestId(sequencer.getDisconnectRequestId())
                 .probeId(probeId)
                 .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
         writer.send(link, statusEncoder);
@@ -330,6 +348,7 @@ public final class OrderPort extends FrameListener {
     private void attachShard(Link link, Shard shard) {
         shard.closeLink();
         shard.link = link;
+        shard.exitDetector.recordOpen();
         shard.reach = gateways.openConnection();
         shard.isHeard = true;
         link.setAttachment(shard);
@@ -356,10 +375,20 @@ public final class OrderPort extends FrameListener {
                 InputsDecoder inputs = frame.decode(inputsDecoder);
                 int length = frame.getDataLength(Integer.BYTES);
                 int offset = frame.getDataOffset(Integer.BYTES);
-                validator.checkInputs(shard.id, frame.getBuffer(), offset, length);
+                boolean hasTimes = validator.checkInputs(shard.id, frame.getBuffer(), offset, length);
                 if (inputs.generation() == spec.getGeneration()) {
-                    sequencer.offerInputs(inputs.term(), frame.getBuffer(), offset, length);
+                    sequencer.offerInputs(
+                            inputs.term(),
+                            hasTimes ? convertDisconnectTimes(frame) : frame.getBuffer(),
+                            hasTimes ? 0 : offset,
+                            length);
                 }
+            }
+            case DisconnectReportDecoder.TEMPLATE_ID -> {
+                DisconnectReportDecoder report = frame.decode(new DisconnectReportDecoder());
+                int length = frame.getDataLength(Integer.BYTES);
+                validator.checkInputs(shard.id, frame.getBuffer(), frame.getDataOffset(Integer.BYTES), length);
+                sequencer.offerDisconnects(shard.id, report, convertDisconnectTimes(frame), length);
             }
             case LinkQueryDecoder.TEMPLATE_ID -> {
                 if (!sequencer.offerRead(link, frame.decode(queryDecoder), frame)) {
@@ -381,17 +410,28 @@ public final class OrderPort extends FrameListener {
                 }
             }
             case CommitProofDecoder.TEMPLATE_ID -> handoffFrameHandler.accept(frame);
-            case ProbeReplyDecoder.TEMPLATE_ID ->
+            case ProbeReplyDecoder.TEMPLATE_ID -> {
                 reach.recordReply(frame.decode(probeDecoder).probeId(), probeDecoder.unusableMask());
+                shard.exitDetector.recordProbeReply(probeDecoder.probeId());
+            }
             case ShardHelloDecoder.TEMPLATE_ID -> {}
             default -> throw frame.createUnexpectedError();
         }
+    }
+
+    private DirectBuffer convertDisconnectTimes(Frame frame) {
+        return disconnectTimes.convertTimes(
+                frame.getBuffer(),
+                frame.getDataOffset(Integer.BYTES),
+                frame.getDataLength(Integer.BYTES),
+                sequencer.getLatestTimeMs());
     }
 
     @Override
     public void onClose(Link link, String reason) {
         if (link.getAttachment() instanceof Shard shard && link.equals(shard.link)) {
             LOG.info("Gateway shardId={} disconnected: {}", shard.id, reason);
+            shard.exitDetector.recordClose();
             shard.closeLink();
         } else if (link.getAttachment() instanceof Shard shard && link.equals(shard.controlLink)) {
             shard.closeControlLink();

@@ -16,10 +16,13 @@ import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectReportDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputEncoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +57,10 @@ public final class Sequencer {
     private final StateMemory memory;
     private final InputQueue inputs;
     private final ReadQueue reads;
+    private final DisconnectBarrier disconnectBarrier = new DisconnectBarrier();
+
+    /** The answers to {@link #disconnectBarrier}, which precede {@link #inputs}. */
+    private final InputQueue reportedDisconnects;
 
     private final MessageListWriter ownInputs = new MessageListWriter();
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
@@ -89,6 +96,7 @@ public final class Sequencer {
         this.logSpace = logSpace;
         memory = new StateMemory(() -> hasher.getOutlook().getMemoryBytes(), settings.maxStateBytes());
         inputs = new InputQueue(settings.maxBatchBytes());
+        reportedDisconnects = new InputQueue(settings.maxBatchBytes());
         reads = new ReadQueue(settings.pipelineSlotCount());
     }
 
@@ -100,6 +108,8 @@ public final class Sequencer {
         if (isAccepting && (!canAppendBatches() || raft.getTerm() != acceptingTerm)) {
             isAccepting = false;
             inputs.clear();
+            reportedDisconnects.clear();
+            disconnectBarrier.reset();
             reads.refuseReads();
             registry.setDepositCursor(-1);
         } else if (!isAccepting && canAppendBatches() && progress.getVerifiedIndex() >= raft.getTermStartIndex()) {
@@ -126,6 +136,34 @@ public final class Sequencer {
         if (isAccepting && term == acceptingTerm) {
             inputs.addInputs(buffer, offset, length);
         }
+    }
+
+    /** Returns whether the shards must now be sent a new {@link #getDisconnectRequestId}. Call it in every duty cycle. */
+    boolean pollDisconnectRequest(Shard[] shards, long nowNs) {
+        boolean isNew = disconnectBarrier.pollRequest(shards, nowNs);
+        if (isNew) {
+            reportedDisconnects.clear();
+        }
+        return isNew;
+    }
+
+    long getDisconnectRequestId() {
+        return disconnectBarrier.getRequestId();
+    }
+
+    /** Queues the checked message list of a {@code DisconnectReport}, unless it is late or repeated. */
+    void offerDisconnects(int shardId, DisconnectReportDecoder report, DirectBuffer list, int length) {
+        if (disconnectBarrier.recordAnswer(shardId, report.requestId(), report.isLast() == Flag.YES)) {
+            reportedDisconnects.addInputs(list, 0, length);
+        }
+    }
+
+    void offerShardExit(int shardId, long elapsedMs) {
+        ownInputs.end(ownInputs
+                .begin(new TimedShardLostInputEncoder())
+                .shardId(shardId)
+                .elapsedMs((int) elapsedMs));
+        queueOwnInputs();
     }
 
     /** Returns false if the read cannot be answered here. */
@@ -164,7 +202,9 @@ public final class Sequencer {
         }
         ClusterState state = appender.getProjectedState();
         long timeMs = advanceLogTimeMs(state);
-        if (!clock.hasCurrentMajority()) {
+        if (!clock.hasCurrentMajority()
+                || (state.getRulesVersion() >= RulesVersion.V4
+                        && !disconnectBarrier.tryPass(state.getTimeMs(), timeMs))) {
             return 0;
         }
         if (isEpochEndDue(state, timeMs) && !epochEnder.postponeEpochEnd(timeMs)) {
@@ -203,7 +243,8 @@ public final class Sequencer {
         if (memory.hasPressure() && state.getRulesVersion() >= RulesVersion.V4) {
             clockInput.end(clockInput.begin(pressureEncoder));
         }
-        if (!inputs.appendBatch(appender, timeMs, clockInput)) {
+        InputQueue queue = reportedDisconnects.getQueuedBytes() > 0 ? reportedDisconnects : inputs;
+        if (!queue.appendBatch(appender, timeMs, clockInput)) {
             return false;
         }
         loggedOffsetMs = clock.getLatestOffsetMs();
@@ -233,6 +274,9 @@ public final class Sequencer {
     private boolean isBatchDue(ClusterState state, long timeMs) {
         EngineOutlook outlook = hasher.getOutlook();
         int outstandingCount = appender.getOutstandingCount();
+        if (reportedDisconnects.getQueuedBytes() > 0 && outstandingCount == 0) {
+            return true;
+        }
         if (outstandingCount >= BatchWindow.getMaxPartialCount(outlook.hasPendingWork(), outlook.getExecutionNs())) {
             return inputs.hasFullBatch();
         }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
     final int id;
     final DataFrameBuilder<OutputsEncoder> outputs = new DataFrameBuilder<>(new OutputsEncoder());
+    final ShardExitDetector exitDetector = new ShardExitDetector();
 
     @Nullable
     Link link;

@@ -21,6 +21,7 @@ import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.link.PeerLinks;
 import com.lucerna.exchange.operator.sequencer.ClusterLogSpace;
+import com.lucerna.exchange.operator.sequencer.DisconnectRequests;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
@@ -261,6 +262,9 @@ public final class LeaderFixture implements AutoCloseable {
         appender.updateProjection(nowNs);
         coordinator.advanceHandoff(nowNs);
         sequencer.appendEntries();
+        if (DisconnectRequests.answerRequest(sequencer, nowNs)) {
+            sequencer.appendEntries();
+        }
         replica.submitEntries(commitIndex, verifier.getExecutableIndex());
         while (engine.doWork() + replica.getHasher().hashOutputs() > 0) {
             Thread.onSpinWait();

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputEncoder;
 import java.util.function.Consumer;
 
 /** Encodes log inputs. */
@@ -78,6 +79,12 @@ public final class Inputs {
 
     public static EncodedMessage encodeShardLost(int shardId) {
         return EncodedMessage.encodeMessage(new ShardLostInputEncoder(), input -> input.shardId(shardId));
+    }
+
+    public static EncodedMessage encodeTimedShardLost(int shardId, int elapsedMs) {
+        return EncodedMessage.encodeMessage(
+                new TimedShardLostInputEncoder(),
+                input -> input.shardId(shardId).elapsedMs(elapsedMs));
     }
 
     public static Flag convertToFlag(boolean value) {

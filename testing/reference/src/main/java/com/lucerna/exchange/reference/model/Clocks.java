@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.List;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -88,7 +89,7 @@ final class Clocks {
             areGatewaysLost = false;
         } else if (input instanceof OutageInputDecoder outage && hasOpenInterest()) {
             outageStartMs = Math.clamp(state.steadyMs - outage.durationMs(), 1, continuedStartMs);
-        } else if (input instanceof ShardLostInputDecoder) {
+        } else if (input instanceof ShardLostInputDecoder || input instanceof TimedShardLostInputDecoder) {
             areGatewaysLost |= state.sessions.stream().noneMatch(session -> session.isConnected) && hasOpenInterest();
             extendGraceIfGatewaysAreLost(state.steadyMs);
         }
@@ -107,6 +108,7 @@ final class Clocks {
     /** Drops what rules version 3 does not keep. */
     void returnToVersion3() {
         state.unconfirmedStep.endStep(/* isUndone= */ false);
+        state.sessions.forEach(session -> session.supersededTimeMs = 0);
         state.removalCursor = 0;
         outageStartMs = 0;
         hasPreviousBatch = false;

@@ -40,6 +40,7 @@ import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.Arrays;
@@ -87,6 +88,7 @@ final class MessageValidator {
                 || decoder instanceof OutageInputDecoder
                 || decoder instanceof MemoryPressureInputDecoder
                 || decoder instanceof TimedDisconnectInputDecoder
+                || decoder instanceof TimedShardLostInputDecoder
                 || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();
         }

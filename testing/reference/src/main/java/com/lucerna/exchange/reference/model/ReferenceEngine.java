@@ -29,6 +29,7 @@ import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -100,6 +101,10 @@ public final class ReferenceEngine implements BatchExecutor {
                 case DisconnectInputDecoder input -> sessions.handleDisconnect(input);
                 case TimedDisconnectInputDecoder input -> {
                     sessions.handleDisconnect(input);
+                    timers.fireTimers();
+                }
+                case TimedShardLostInputDecoder input -> {
+                    sessions.handleShardLoss(input);
                     timers.fireTimers();
                 }
                 case ShardLostInputDecoder input ->

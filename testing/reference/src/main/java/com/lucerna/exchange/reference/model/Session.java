@@ -17,6 +17,8 @@ final class Session {
     int shardId;
     long connectionNumber;
     long loginId;
+    long supersededTimeMs;
+    long supersededOrderId;
     long lastSequence;
     long confirmedSequence;
     boolean isConnected;

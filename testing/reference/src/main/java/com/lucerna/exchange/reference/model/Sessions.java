@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -16,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +80,9 @@ final class Sessions {
         if (session.isConnected) {
             emitSessionEnded(session, SessionEndReason.SUPERSEDED);
         }
+        boolean mayBeOverdue = state.hasRules(RulesVersion.V4) && session.isConnected && session.cancelsOnDisconnect;
+        session.supersededTimeMs = mayBeOverdue ? state.steadyMs : 0;
+        session.supersededOrderId = state.lastOrderId;
         session.connectionId++;
         session.shardId = shardId;
         session.connectionNumber = login.connectionNumber();
@@ -126,6 +131,18 @@ final class Sessions {
     void handleDisconnect(TimedDisconnectInputDecoder input) {
         long delayMs = state.latestMs - Math.clamp(input.timeMs(), 0, state.latestMs);
         long stepMs = delayMs > 1_000 && delayMs >= state.unconfirmedStep.stepMs / 2 ? state.unconfirmedStep.stepMs : 0;
+        long graceEndMs = state.steadyMs - (delayMs - stepMs) + 1_000 + state.disconnectGraceMs;
+        for (Session session : state.sessions) {
+            if (session.id == input.sessionId()
+                    && session.connectionId == input.connectionId() + 1L
+                    && session.supersededTimeMs != 0
+                    && session.supersededTimeMs >= graceEndMs) {
+                session.supersededTimeMs = 0;
+                session.key.account().openOrders.values().stream()
+                        .filter(order -> order.id <= session.supersededOrderId)
+                        .forEach(order -> UnconfirmedStep.voidOrder(order, OrderReason.DISCONNECT));
+            }
+        }
         findConnectedSession(input.sessionId(), input.connectionId()).ifPresent(session -> {
             disconnectSession(session, false, Math.clamp(delayMs - stepMs - 1_000, 0, state.disconnectGraceMs));
             if (stepMs > 0) {
@@ -134,10 +151,21 @@ final class Sessions {
         });
     }
 
+    void handleShardLoss(TimedShardLostInputDecoder input) {
+        endSessions(
+                session -> session.shardId == input.shardId(),
+                SessionEndReason.GATEWAY_LOST,
+                Math.clamp(input.elapsedMs(), 0, state.disconnectGraceMs));
+    }
+
     void endSessions(Predicate<Session> filter, SessionEndReason reason) {
+        endSessions(filter, reason, 0);
+    }
+
+    private void endSessions(Predicate<Session> filter, SessionEndReason reason, long usedGraceMs) {
         for (Session session : state.sessions) {
             if (session.isConnected && filter.test(session)) {
-                disconnectSession(session, false, 0);
+                disconnectSession(session, false, usedGraceMs);
                 emitSessionEnded(session, reason);
             }
         }

@@ -59,7 +59,7 @@ final class UnconfirmedStep {
         stepMs = 0;
     }
 
-    private static void voidOrder(Order order, OrderReason reason) {
+    static void voidOrder(Order order, OrderReason reason) {
         if (order.isActive()) {
             order.isVoided = true;
             order.account.getPosition(order.market).voidReasons.put(order.side, reason);

@@ -258,6 +258,10 @@ public final class Workload {
                 oracle, () -> new Commands().reportPrices(new int[] {marketId}, new long[] {priceTicks}));
     }
 
+    public ExchangeSession getSession(int traderIndex) {
+        return traders.get(traderIndex).client.session;
+    }
+
     public AccountState readAccount(int traderIndex) {
         return waitForReply(traders.get(traderIndex)::readAccount);
     }

@@ -1,0 +1,72 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.sbe.DisconnectReportEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
+import java.util.ArrayDeque;
+
+/**
+ * The queued disconnects that start cancel-on-disconnect. After an outage the leader asks for them, and logs them before the
+ * inputs of any shard. They also stay in the input queue, and the engine ignores the second copy.
+ */
+final class PendingDisconnects {
+    /** Half of the longest list that a leader accepts. */
+    private static final int MAX_LIST_BYTES = 32 << 10;
+
+    private record Disconnect(long entry, int sessionId, int connectionId, long timeNs) {}
+
+    private final int shardId;
+    private final InputQueue queue;
+    private final ArrayDeque<Disconnect> disconnects = new ArrayDeque<>();
+    private final MessageListWriter list = new MessageListWriter();
+
+    PendingDisconnects(int shardId, InputQueue queue) {
+        this.shardId = shardId;
+        this.queue = queue;
+    }
+
+    void addDisconnect(long entry, ClientConnection client, long nowNs) {
+        removeConfirmed();
+        disconnects.addLast(new Disconnect(entry, client.sessionId, client.connectionId, nowNs));
+    }
+
+    private void removeConfirmed() {
+        while (!disconnects.isEmpty() && disconnects.getFirst().entry() < queue.getHeadPosition()) {
+            disconnects.removeFirst();
+        }
+    }
+
+    void sendReport(OperatorLink leader, long requestId, long nowNs) {
+        removeConfirmed();
+        beginList();
+        for (Disconnect disconnect : disconnects) {
+            if (list.getLength() >= MAX_LIST_BYTES) {
+                sendList(leader, requestId, Flag.NO);
+                beginList();
+            }
+            list.end(list.begin(new TimedDisconnectInputEncoder())
+                    .sessionId(disconnect.sessionId())
+                    .connectionId(disconnect.connectionId())
+                    .timeMs(-NANOSECONDS.toMillis(nowNs - disconnect.timeNs())));
+        }
+        sendList(leader, requestId, Flag.YES);
+        leader.flush();
+    }
+
+    private void beginList() {
+        list.clear();
+        list.end(list.begin(new SourceInputEncoder()).shardId(shardId));
+    }
+
+    private void sendList(OperatorLink leader, long requestId, Flag isLast) {
+        leader.send(leader.begin(new DisconnectReportEncoder())
+                .requestId(requestId)
+                .isLast(isLast)
+                .putInputs(list.getBuffer(), 0, list.getLength()));
+    }
+}
