@@ -1,9 +1,6 @@
 # clients-11-events-without-leader: A gateway without a leader sends private events to a revoked key
 
-State: open.
-
-**What remains.** A key that is revoked just after a cut still gets the events of the first 300 ms
-(`SessionTest.holdsAccountEventsImmediatelyAfterACutFromTheLeader`, an expected failure).
+State: fixed.
 
 It remained from the fix of [clients-11](clients-11-revoked-key-reads.md), whose author found it by reading the code.
 
@@ -15,7 +12,11 @@ meanwhile.
 **Fix.** A private event that arrives while the leader has been silent for 300 ms is held, and its session is checked again, also if the same leader returns.
 Held events count as a stalled feed, so after 2 s the client is told to try another gateway.
 
-**Cost.** A gateway without a leader delivers no private events. Each session that has one then costs a login in the log. A revoked key can still
-get the events of the first 300 ms after a cut; removing that would make every event wait for the leader.
+That left the first 300 ms after a cut. So each frame of events now names the position of the last revocation that ended any session. When that rises, the shard holds private events and
+sends the leader a barrier, whose reply follows the notice of the revocation. Making every private event wait for the leader was rejected: a passive fill would wait for the next status, up to 50 ms.
 
-**Tests.** `SessionTest.holdsAccountEventsWhileNoLeaderIsReachable` and `reportsHeldAccountEventsAsAStallUntilTheSameLeaderHasCheckedTheKey`.
+**Cost.** A gateway without a leader delivers no private events. Each session that has one then costs a login in the log. After each revocation, private events wait for one round trip to the leader. 8 bytes in each
+`StreamRecords`. With the feeds of an earlier release, during an upgrade, the 300 ms remain.
+
+**Tests.** `SessionTest.holdsAccountEventsWhileNoLeaderIsReachable`, `reportsHeldAccountEventsAsAStallUntilTheSameLeaderHasCheckedTheKey`, `holdsAccountEventsImmediatelyAfterACutFromTheLeader`,
+`releasesAccountEventsAfterARevocationOnlyToTheKeysThatItSpared`, `sendsNoAccountEventOneSecondAfterACutEvenIfTheFeedMarksNoRevocation` and `FeedAgentTest.marksEventsWithTheLastRevocation`.

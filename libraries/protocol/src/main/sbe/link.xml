@@ -178,6 +178,7 @@
     <field name="term" id="11" type="int64"/>
     <field name="logIndex" id="12" type="int64"/>
     <field name="hashPrefix" id="13" type="OptionalInt64" sinceVersion="3" description="Of the verified output hash after logIndex, or 0"/>
+    <field name="revocationPosition" id="14" type="OptionalInt64" sinceVersion="3" description="No revocation of a key has ended a session after this input position and before these records"/>
     <data name="records" id="2" type="LongBytes" semanticType="EVENT_RECORDS"/>
   </sbe:message>
 

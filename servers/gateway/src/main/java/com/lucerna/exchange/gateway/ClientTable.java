@@ -57,6 +57,7 @@ final class ClientTable {
     private int longQueueCount;
     private long queueLimitBytes;
     private boolean isDraining;
+    private boolean hasEventsHeldForRevocation;
     private long lastDrainNoticeNs;
     private long nextLoginNs;
     private int leaderChangeCount;
@@ -115,9 +116,20 @@ final class ClientTable {
     void confirmSession(ClientConnection client) {
         client.validatedLeaderChangeCount = leaderChangeCount;
         client.confirmedLeaderChangeCount = leaderChangeCount;
-        if (client.privateFeedSink != null) {
+        releasePrivateFeeds(client);
+    }
+
+    private void releasePrivateFeeds(ClientConnection client) {
+        if (client.privateFeedSink != null && isConfirmedByPresentLeader(client) && !checkRevocationPending(client)) {
             client.privateFeedSink.releaseOutput();
         }
+    }
+
+    /** Returns whether the connection's private events must wait for the notice of a revocation, and schedules their release. */
+    boolean checkRevocationPending(ClientConnection client) {
+        boolean isPending = client.state != ClientConnection.State.OBSERVING && cluster.hasUnconfirmedRevocation();
+        hasEventsHeldForRevocation |= isPending;
+        return isPending;
     }
 
     /**
@@ -216,6 +228,10 @@ final class ClientTable {
             startSweep(nowNs);
         }
         reportTimeStep();
+        if (hasEventsHeldForRevocation && !cluster.hasUnconfirmedRevocation()) {
+            hasEventsHeldForRevocation = false;
+            clients.forEach(this::releasePrivateFeeds);
+        }
         long remainingNs = Math.max(0, SWEEP_PERIOD_NS - (nowNs - sweepStartNs));
         long targetCount = sweepSize * remainingNs / SWEEP_PERIOD_NS;
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A barrier is a linearizable query: its reply follows the outputs of every input sent before it. It confirms the
  * inputs that have no output, reveals lost ones without any resend on a timer, and shows whether a new leader has all
- * that this gateway released.
+ * that this gateway released. It also shows that the notice of a revocation has arrived.
  */
 final class InputSender {
     private static final int MAX_LIST_BYTES = 64 << 10;
@@ -182,6 +182,8 @@ final class InputSender {
         long barrierAgeNs = nowNs - lastBarrierNs;
         if (barrierId != NO_BARRIER) {
             isBarrierDue |= barrierAgeNs > BARRIER_TIMEOUT_NS;
+        } else if (cluster.hasUnconfirmedRevocation()) {
+            isBarrierDue = true;
         } else if (queue.getHeadPosition() < sendPosition) {
             isBarrierDue |= queue.getState(queue.getHeadPosition()) >= InputQueue.AWAITING_BARRIER
                     || (getQueueDelayNs(nowNs) > STALL_THRESHOLD_NS && barrierAgeNs > STALL_THRESHOLD_NS);

@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Holds a connection's private feeds back, in order, from the loss or change of the leader until a leader has accepted its key. */
+/**
+ * Holds a connection's private feeds back, in order, while its key may have been revoked: from the loss or change of the leader until a
+ * leader has accepted the key, and from any revocation in the feed until the leader has reported whose it was.
+ */
 final class PrivateFeedSink implements FeedSink {
     private static final int HELD_ENTRY_BYTES = 64;
 
@@ -26,7 +29,8 @@ final class PrivateFeedSink implements FeedSink {
 
     @Override
     public void sendEvents(EventBlock block, int firstIndex) {
-        if (clients.checkSessionConfirmed(client)) {
+        if (clients.checkSessionConfirmed(client) && !clients.checkRevocationPending(client)) {
+            releaseOutput();
             client.sendEvents(block, firstIndex);
             return;
         }

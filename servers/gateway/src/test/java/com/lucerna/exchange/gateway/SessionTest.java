@@ -286,9 +286,51 @@ class SessionTest {
         assertThat(client.takeReceived()).containsExactly(expectedFrame);
     }
 
-    /** The gateway cannot know whether the key was revoked between the cut and the event. */
+    private TestClient subscribeToAccount(int sessionId) {
+        fixture.accountId = TestFeedPort.MARKET_ID;
+        fixture.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
+        TestClient client = fixture.logIn(sessionId, 0);
+        client.subscribe(FeedKind.ACCOUNT, 0);
+        fixture.advance(5);
+        assertThat(client.takeReceived()).containsExactly("ACCOUNT ACTIVE 1");
+        return client;
+    }
+
+    private void markRevocationInFeeds() {
+        fixture.operators.forEach(operator -> operator.feedPort.revocationPosition = fixture.leader.position + 1);
+    }
+
     @Test
-    @ExpectedFailure(bug = "clients-11-events-without-leader", message = "events 100 ms after a cut from the leader")
+    void releasesAccountEventsAfterARevocationOnlyToTheKeysThatItSpared() {
+        TestClient revoked = subscribeToAccount(1);
+        TestClient spared = subscribeToAccount(2);
+        markRevocationInFeeds();
+        fixture.publishThrough(1);
+        fixture.advance(5);
+        assertThat(spared.takeReceived()).isEmpty();
+
+        fixture.leader.sendOutput(encode(new SessionEndedOutputEncoder(), ended -> ended.sessionId(revoked.sessionId).connectionId(revoked.connectionId).reason(SessionEndReason.KEY_REVOKED)));
+        fixture.leader.answerQueries();
+        fixture.advance(5);
+
+        assertThat(revoked.takeReceived()).containsExactly("closing KEY_REVOKED");
+        assertThat(spared.takeReceived()).containsExactly("event 1");
+    }
+
+    /** An earlier release marks no revocation in its feeds. */
+    @Test
+    void sendsNoAccountEventOneSecondAfterACutEvenIfTheFeedMarksNoRevocation() {
+        TestClient client = subscribeToAccount(1);
+        fixture.leader.isFrozen = true;
+        fixture.advance(1_000);
+        fixture.publishThrough(1);
+        fixture.advance(5);
+
+        assertThat(client.takeReceived()).doesNotContain("event 1");
+    }
+
+    /** The gateway cannot know whose key was revoked between the cut and the event. */
+    @Test
     void holdsAccountEventsImmediatelyAfterACutFromTheLeader() {
         fixture.accountId = TestFeedPort.MARKET_ID;
         fixture.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
@@ -299,6 +341,7 @@ class SessionTest {
         fixture.leader.isFrozen = true;
         fixture.advance(100);
 
+        markRevocationInFeeds();
         fixture.publishThrough(1);
         fixture.advance(5);
 

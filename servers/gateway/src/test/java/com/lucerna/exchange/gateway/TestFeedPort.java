@@ -42,6 +42,7 @@ final class TestFeedPort {
     long snapshotSequence = -1;
 
     long term = 1;
+    long revocationPosition;
     /** Whether the events are fills instead. */
     boolean isFills;
 
@@ -166,6 +167,7 @@ final class TestFeedPort {
                             .generation(1)
                             .term(term)
                             .logIndex(sequence)
+.revocationPosition(revocationPosition)
                             .putRecords(record, 0, record.length)));
             nextSequences.put(link, next + 1);
         }

@@ -82,6 +82,8 @@ public final class ClusterLinks {
     private long nextLagSampleNs;
     private long sampledPosition;
     private long minFeedPosition;
+    private long revocationPosition;
+    private long repliedPosition;
 
     public ClusterLinks(OperatorLink.Context context, ClusterDirectory directory, Listener listener) {
         this.context = context;
@@ -158,6 +160,20 @@ public final class ClusterLinks {
     /** Returns the length of a reply, or 0, as for an empty reply, if it may not be released. */
     public int getReleasableLength(LinkReplyDecoder reply) {
         return isTermCurrent(reply.generation(), reply.term()) ? reply.replyLength() : 0;
+    }
+
+    /** Records the {@code revocationPosition} of events that are about to be released. */
+    public void recordRevocation(long position) {
+        revocationPosition = Math.max(revocationPosition, position);
+    }
+
+    public long getRevocationPosition() {
+        return revocationPosition;
+    }
+
+    /** Returns whether a feed has passed a revocation whose notice the leader's link may not have delivered yet. */
+    public boolean hasUnconfirmedRevocation() {
+        return revocationPosition > repliedPosition;
     }
 
     /** Returns how often the leader's time has stepped away from the estimate. */
@@ -358,6 +374,9 @@ public final class ClusterLinks {
     }
 
     private void onReply(LinkReplyDecoder reply) {
+        if (getReleasableLength(reply) > 0) {
+            repliedPosition = Math.max(repliedPosition, reply.position());
+        }
         listener.onQueryReply(
                 reply.readId(),
                 reply.position(),

@@ -72,6 +72,7 @@ public final class FeedRelay {
                         .generation(watermark.generation())
                         .term(watermark.term())
                         .logIndex(watermark.logIndex())
+                        .revocationPosition(cluster.getRevocationPosition())
                         .putRecords(records, 0, recordsLength));
                 recordsLength = 0;
             }

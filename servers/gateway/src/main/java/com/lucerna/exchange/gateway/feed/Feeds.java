@@ -224,6 +224,10 @@ public final class Feeds {
             }
             return;
         }
+        // An empty frame can follow entries that were never committed.
+        if (records.recordsLength() > 0) {
+            cluster.recordRevocation(records.revocationPosition());
+        }
         DirectBuffer buffer = records.buffer();
         int offset = records.limit() + StreamRecordsDecoder.recordsHeaderLength();
         int endOffset = offset + records.recordsLength();

@@ -238,7 +238,7 @@ public final class FeedAgent extends FrameListener implements Agent {
             rejectLink(link, "only gateways may use the feed port");
             return;
         }
-        var feedLink = new FeedLink(link, watermark);
+        var feedLink = new FeedLink(link, watermark, router::getRevocationPosition);
         link.setAttachment(feedLink);
         links.add(feedLink);
         sendStatus(link);

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.feed;
 
+import java.util.function.LongSupplier;
 import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.operator.link.Watermark;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class FeedLink {
     private final Link link;
     private final Watermark watermark;
+    private final LongSupplier revocationPosition;
     private final DataFrameBuilder<StreamRecordsEncoder> records = new DataFrameBuilder<>(new StreamRecordsEncoder());
     private final Set<Stream> streams = new LinkedHashSet<>();
 
@@ -24,7 +26,8 @@ final class FeedLink {
 
     private boolean isPausedAfterReplay;
 
-    FeedLink(Link link, Watermark watermark) {
+    FeedLink(Link link, Watermark watermark, LongSupplier revocationPosition) {
+        this.revocationPosition = revocationPosition;
         this.watermark = watermark;
         this.link = link;
     }
@@ -90,7 +93,7 @@ final class FeedLink {
                 .generation(watermark.getGeneration())
                 .term(watermark.getTerm())
                 .logIndex(watermark.getIndex())
-                .hashPrefix(watermark.getHashPrefix());
+                .hashPrefix(watermark.getHashPrefix()).revocationPosition(revocationPosition.getAsLong());
         records.sendFrame(link);
     }
 }

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.operator.feed;
 
+import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.MalformedFrameException;
@@ -22,8 +25,10 @@ final class StreamRouter {
     private final LongArrayList replayAddresses = new LongArrayList();
     private final FrameWriter writer = new FrameWriter();
     private final StreamStartEncoder startEncoder = new StreamStartEncoder();
+    private final SessionEndedOutputDecoder endedDecoder = new SessionEndedOutputDecoder();
     private Stream fillStream = new Stream();
     private long position;
+    private long revocationPosition;
 
     StreamRouter(OperatorSettings settings) {
         history = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
@@ -34,9 +39,15 @@ final class StreamRouter {
         return position;
     }
 
+    /** Returns the position of the last entry that has revoked the key of a connected session, or may have. */
+    long getRevocationPosition() {
+        return revocationPosition;
+    }
+
     /** Continues after outputs that were never verified here. The caller has ended all subscriptions. */
     void restartAfter(long skippedPosition) {
         position = skippedPosition;
+        revocationPosition = skippedPosition;
         history.restartAfter(skippedPosition);
         marketStreams.clear();
         accountStreams.clear();
@@ -50,6 +61,7 @@ final class StreamRouter {
             recordLength = OutputRecord.getRecordLength(outputs, offset);
             int route = OutputRecord.getRoute(outputs, offset);
             if (route == OutputRecord.ROUTE_GATEWAY) {
+                revocationPosition = isRevocation(outputs, offset) ? entryPosition : revocationPosition;
                 continue;
             }
             var streams = route == OutputRecord.ROUTE_MARKET ? marketStreams : accountStreams;
@@ -61,6 +73,11 @@ final class StreamRouter {
                 publishRecord(fillStream, fillRecord, 0, recordLength);
             }
         }
+    }
+
+    private boolean isRevocation(DirectBuffer outputs, int offset) {
+        return OutputRecord.getTemplateId(outputs, offset) == SessionEndedOutputDecoder.TEMPLATE_ID
+                && Messages.wrapDecoder(endedDecoder, outputs, offset + OutputRecord.HEADER_BYTES).reason() == SessionEndReason.KEY_REVOKED;
     }
 
     private void publishRecord(Stream stream, DirectBuffer buffer, int offset, int length) {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.feed;
 
+import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -62,6 +64,7 @@ class FeedAgentTest {
             new Metrics());
     private long sequence;
     private int templateId;
+    private byte[] gatewayOutput = {};
     private int route = OutputRecord.ROUTE_MARKET;
 
     @BeforeEach
@@ -176,6 +179,22 @@ class FeedAgentTest {
         assertThat(subscriber.hasGap).isTrue();
     }
 
+    @Test
+    void marksEventsWithTheLastRevocation() {
+        var subscriber = new Subscriber();
+        sendFrame(openLink(subscriber), encodeSubscribe());
+        agent.doWork();
+        for (SessionEndReason reason : List.of(SessionEndReason.KEY_REVOKED, SessionEndReason.SUPERSEDED)) {
+            gatewayOutput = copyMessage(writer.begin(new SessionEndedOutputEncoder()).reason(reason));
+            releaseSlots(1, 1);
+        }
+        publishAllSlots();
+        gateway.poll();
+
+        assertThat(subscriber.lastSequence).isEqualTo(2);
+        assertThat(subscriber.revocationPosition).isEqualTo(1);
+    }
+
     private void publishAllSlots() {
         while (pipeline.peekUnpublished() != null) {
             agent.doWork();
@@ -186,6 +205,7 @@ class FeedAgentTest {
     private static final class Subscriber implements LinkListener {
         long lastSequence;
         long claimedPosition;
+        long revocationPosition;
         boolean hasGap;
 
         @Override
@@ -200,6 +220,7 @@ class FeedAgentTest {
                         == Flag.YES;
             } else if (templateId == StreamRecordsDecoder.TEMPLATE_ID) {
                 var records = Messages.wrapDecoder(new StreamRecordsDecoder(), buffer, offset);
+                revocationPosition = records.revocationPosition();
                 claimedPosition = Math.max(claimedPosition, lastSequence == 0 ? 0 : records.position());
                 for (int recordOffset = records.limit() + StreamRecordsDecoder.recordsHeaderLength();
                         recordOffset < offset + length;
@@ -269,6 +290,10 @@ class FeedAgentTest {
             LogEntry.putHeader(header, 0, EntryKind.BATCH, 1, slot.position, 0);
             slot.putInput(header, 0, header.capacity());
             OutputBuffer output = slot.getOutput();
+            if (gatewayOutput.length > 0) {
+                int offset = output.appendRecord(OutputRecord.ROUTE_GATEWAY, 0, gatewayOutput.length);
+                output.getBuffer().putBytes(offset, gatewayOutput);
+            }
             for (int index = 0; index < recordsPerSlot; index++) {
                 int offset = output.appendRecord(route, MARKET_ID, messageLength);
                 output.getBuffer().putByte(offset + MessageHeaderDecoder.templateIdEncodingOffset(), (byte) templateId);
