@@ -16,4 +16,4 @@ because the requests that they overtake are then ignored.
 **Cost.** Such an outage lasts one round trip longer, or 400 ms while a gateway is down or runs an earlier release. One message and one field of the status. A shard that misses those 400 ms is
 a [silent gateway](x6-silent-gateway.md).
 
-**Test.** `CancelOnDisconnectTest.takerDoesNotOvertakeADisconnectThatWaitedThroughAnOutage`.
+**Test.** `CancelOnDisconnectTest.takerDoesNotOvertakeADisconnectThatWaitedThroughAnOutage`. The tester's script had no fill in 8 rounds.

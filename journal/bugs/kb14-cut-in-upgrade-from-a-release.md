@@ -9,6 +9,10 @@ until its repair.
 
 **Cause.** The indirect routes for `COMMIT` need new code in blue.
 
-No fix has been tried yet, and a released build cannot be changed.
+**Why it stays.** A released build cannot be changed. Across the cut, green can learn of `COMMIT` only from a gateway, and a released blue gives the gateways nothing that green could verify: its `RETIRED` status is
+authenticated by TLS to the gateway alone. Taking a gateway's word would let one faulty gateway activate green after an abort, and two clusters would trade. Safety comes first.
 
-**Test.** None. The simulator runs this build in both clusters.
+**Cost.** None. Trading resumes by itself when the cut is repaired, and nothing is lost.
+
+**Test.** `HandoffNetworkTest.tradingContinuesAcrossACutFromABlueOfAnEarlierRelease` is an expected failure. The simulator runs this build in both clusters, so the test drops the `CommitProof` frames, which a
+released blue does not send.

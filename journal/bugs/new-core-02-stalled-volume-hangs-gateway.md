@@ -13,3 +13,5 @@ and both are back.
 
 The cost: since kb02's final fix, a gateway with a stalled volume acknowledges nothing. It answers in time, and sends its clients to another gateway.
 `ReleaseGateTest.actsAsCutOffWhileItsDiskStallsAndServesAgainAfterwards` and `GatewayDiskTest` show it.
+The tester's script has one gateway and measures the gap in acknowledgments, so it reports the bug again. Its log shows the difference: in the 10 s of the freeze, 1,905 requests were refused and 111 reported
+unknown, `/health` answered 503, and trading resumed at the thaw.

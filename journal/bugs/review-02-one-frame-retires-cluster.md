@@ -15,9 +15,8 @@ generation. For any other generation the operator takes no orders until the regi
 Accepting every announced generation was rejected: one frame would still retire the cluster during any upgrade. Ignoring unknown
 generations was rejected too: a rollback can lose `ANNOUNCE` as well.
 
-**Cost.** Safety comes first in the two cases that an operator cannot decide. A false report of the announced generation still retires
-it if the leader changed during that announcement. A false report after a change of leader stops orders while the registry is down.
-A signed report would close both, but released gateways cannot send one.
+**Cost.** Safety comes first in the two cases that an operator cannot decide. They are in
+[review-02-false-claim-after-recovery](review-02-false-claim-after-recovery.md).
 
 **Tests.** `HandoffCoordinatorTest.ignoresClaimsOfAnActiveSuccessorWhileTheTermOfTheAnnouncementLasts`,
 `retiresForTheAnnouncedSuccessorAfterAChangeOfTerm`, `suspendsTradingForAnUnknownSuccessorOnlyUntilTheRegistryAnswers`, and `RollbackTest` for true reports.

@@ -14,4 +14,4 @@ Adding the last round trip to the estimate was rejected: a status that arrives l
 
 **Cost.** The leader copies a list of inputs once more if it has a disconnect.
 
-**Tests.** `TimedDisconnectTest`, `DisconnectTimesTest`.
+**Tests.** `TimedDisconnectTest`, `DisconnectTimesTest`. The tester's script kept the order in 3 of 3 rounds.

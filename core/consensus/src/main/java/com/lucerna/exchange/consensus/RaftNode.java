@@ -14,6 +14,12 @@ import org.agrona.DirectBuffer;
 public interface RaftNode {
     int NO_NODE = -1;
 
+    /**
+     * The distance of a recovery query's term from the highest one that its first round found. Every earlier query's term is known
+     * to all peers or to all witnesses, and each later election adds 1, so this exceeds any term with a forgotten vote.
+     */
+    long QUERY_TERM_STEP = 1 << 24;
+
     /** Returned by {@link #propose} if the entry was not appended. */
     long NOT_APPENDED = -1;
 

@@ -17,12 +17,6 @@ import org.agrona.concurrent.EpochClock;
  * evidence: the answers of a majority, and those of either all peers or all witnesses.
  */
 final class Recovery {
-    /**
-     * The distance of a query's term from the highest one that its first round found. Every earlier query's term is known
-     * to all peers or to all witnesses, and each later election adds 1, so this exceeds any term with a forgotten vote.
-     */
-    private static final long TERM_STEP = 1 << 24;
-
     private final NodeState state;
     private final Outbox outbox;
     private final EpochClock epochClock;
@@ -224,7 +218,8 @@ final class Recovery {
                 return;
             }
             // Earlier releases took this term from the clock, and their witnesses forgot it at a restart.
-            recoveryTerm = Math.max(Math.max(highestSeenTerm, state.getTerm()) + TERM_STEP, epochClock.time());
+            recoveryTerm =
+                    Math.max(Math.max(highestSeenTerm, state.getTerm()) + RaftNode.QUERY_TERM_STEP, epochClock.time());
             state.enterTerm(recoveryTerm, state.config.nodeId(), RaftRole.FOLLOWER);
             startRound(RecoveryState.QUERYING_PEERS, random.nextLong());
             return;

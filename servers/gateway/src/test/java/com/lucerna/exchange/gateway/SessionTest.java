@@ -309,7 +309,11 @@ class SessionTest {
         fixture.advance(5);
         assertThat(spared.takeReceived()).isEmpty();
 
-        fixture.leader.sendOutput(encode(new SessionEndedOutputEncoder(), ended -> ended.sessionId(revoked.sessionId).connectionId(revoked.connectionId).reason(SessionEndReason.KEY_REVOKED)));
+        fixture.leader.sendOutput(encode(
+                new SessionEndedOutputEncoder(),
+                ended -> ended.sessionId(revoked.sessionId)
+                        .connectionId(revoked.connectionId)
+                        .reason(SessionEndReason.KEY_REVOKED)));
         fixture.leader.answerQueries();
         fixture.advance(5);
 

@@ -167,7 +167,7 @@ final class TestFeedPort {
                             .generation(1)
                             .term(term)
                             .logIndex(sequence)
-.revocationPosition(revocationPosition)
+                            .revocationPosition(revocationPosition)
                             .putRecords(record, 0, record.length)));
             nextSequences.put(link, next + 1);
         }

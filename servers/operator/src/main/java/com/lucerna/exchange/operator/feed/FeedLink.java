@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator.feed;
 
-import java.util.function.LongSupplier;
 import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.operator.link.Watermark;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
@@ -10,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +93,8 @@ final class FeedLink {
                 .generation(watermark.getGeneration())
                 .term(watermark.getTerm())
                 .logIndex(watermark.getIndex())
-                .hashPrefix(watermark.getHashPrefix()).revocationPosition(revocationPosition.getAsLong());
+                .hashPrefix(watermark.getHashPrefix())
+                .revocationPosition(revocationPosition.getAsLong());
         records.sendFrame(link);
     }
 }

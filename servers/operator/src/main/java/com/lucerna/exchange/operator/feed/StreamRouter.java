@@ -1,13 +1,13 @@
 package com.lucerna.exchange.operator.feed;
 
-import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
-import com.lucerna.exchange.protocol.sbe.SessionEndReason;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
 import java.util.Map;
@@ -77,7 +77,9 @@ final class StreamRouter {
 
     private boolean isRevocation(DirectBuffer outputs, int offset) {
         return OutputRecord.getTemplateId(outputs, offset) == SessionEndedOutputDecoder.TEMPLATE_ID
-                && Messages.wrapDecoder(endedDecoder, outputs, offset + OutputRecord.HEADER_BYTES).reason() == SessionEndReason.KEY_REVOKED;
+                && Messages.wrapDecoder(endedDecoder, outputs, offset + OutputRecord.HEADER_BYTES)
+                                .reason()
+                        == SessionEndReason.KEY_REVOKED;
     }
 
     private void publishRecord(Stream stream, DirectBuffer buffer, int offset, int length) {

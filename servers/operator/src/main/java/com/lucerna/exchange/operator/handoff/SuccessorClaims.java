@@ -32,8 +32,8 @@ final class SuccessorClaims {
     private long leaderTermPollCount;
 
     /**
-     * The latest term during which the registry had no successor. Losing a committed entry takes a new term, so while this
-     * one lasts, its leader's log has any COMMIT that exists.
+     * The latest term during which the registry had no successor. Only a recovery query can lose a committed entry,
+     * so until the next one, each leader's log has any COMMIT that exists.
      */
     private long completeTerm = NO_TERM;
 
@@ -76,12 +76,17 @@ final class SuccessorClaims {
         controlEntries.setSuspended(suspectedGeneration != 0);
     }
 
+    /** A query's step starts from the highest term that it found, which can be a few elections behind {@link #completeTerm}. */
+    private boolean mayHaveLostCommit() {
+        return completeTerm == NO_TERM || raft.getTerm() - completeTerm >= RaftNode.QUERY_TERM_STEP / 2;
+    }
+
     private void judgeClaim(int generation, int pendingGeneration, long pollCount) {
         ClusterState state = replica.getSubmittedState();
         boolean isInLog = state.getPlan().generation() == generation && state.getPhase() != HandoffPhase.ABORTED;
         if (isInLog && state.getPhase() == HandoffPhase.COMMITTED) {
             controlEntries.observeActiveGeneration(generation);
-        } else if (completeTerm != raft.getTerm()) {
+        } else if (mayHaveLostCommit()) {
             if (isInLog || generation == pendingGeneration) {
                 controlEntries.observeActiveGeneration(generation);
             } else if (suspectedGeneration == 0) {

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.operator.feed;
 
-import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
-import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -24,6 +22,8 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
@@ -185,7 +185,8 @@ class FeedAgentTest {
         sendFrame(openLink(subscriber), encodeSubscribe());
         agent.doWork();
         for (SessionEndReason reason : List.of(SessionEndReason.KEY_REVOKED, SessionEndReason.SUPERSEDED)) {
-            gatewayOutput = copyMessage(writer.begin(new SessionEndedOutputEncoder()).reason(reason));
+            gatewayOutput =
+                    copyMessage(writer.begin(new SessionEndedOutputEncoder()).reason(reason));
             releaseSlots(1, 1);
         }
         publishAllSlots();

@@ -2,7 +2,9 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
@@ -112,10 +114,32 @@ class HandoffCoordinatorTest {
         assertThat(leader.sequencer.isAccepting()).isTrue();
     }
 
-    /** A later term can have lost COMMIT to a rollback. */
+    @Test
+    void ignoresClaimsOfAnActiveSuccessorAfterAnOrdinaryElection() {
+        leader.term += 3;
+        leader.replica.getControlEntries().recordSuccessorClaim(2);
+        leader.runDutyCycle();
+
+        assertThat(leader.replica.getControlEntries().isRetired()).isFalse();
+    }
+
+    /** The operator has the same state as in the next test, where the claim is true. */
+    @Test
+    @ExpectedFailure(bug = "review-02-false-claim-after-recovery", message = "retired by a gateway's false claim")
+    void ignoresAFalseClaimOfAnActiveSuccessorAfterARecoveryQuery() {
+        leader.term += RaftNode.QUERY_TERM_STEP;
+        leader.replica.getControlEntries().recordSuccessorClaim(2);
+        leader.runDutyCycle();
+
+        assertThat(leader.replica.getControlEntries().isRetired())
+                .as("retired by a gateway's false claim")
+                .isFalse();
+    }
+
+    /** The term of a recovery query can have lost COMMIT to a rollback. */
     @Test
     void retiresForTheAnnouncedSuccessorAfterAChangeOfTerm() {
-        leader.term++;
+        leader.term += RaftNode.QUERY_TERM_STEP;
         reportActiveSuccessor();
 
         assertThat(leader.replica.getControlEntries().isRetired()).isTrue();
@@ -123,7 +147,7 @@ class HandoffCoordinatorTest {
 
     @Test
     void suspendsTradingForAnUnknownSuccessorOnlyUntilTheRegistryAnswers() {
-        leader.term++;
+        leader.term += RaftNode.QUERY_TERM_STEP;
         leader.isRegistryUp = false;
         leader.replica.getControlEntries().recordSuccessorClaim(9);
         leader.advanceTimeMs(1_000);

@@ -3,6 +3,7 @@ package com.lucerna.exchange.simulator.runtime;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
 import java.net.InetSocketAddress;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,8 @@ public final class NetworkFabric {
     private final List<FrameObserver> observers = new ArrayList<>();
     private long latencyNs = 50_000;
 
+    private final Set<Integer> droppedHeaders = new HashSet<>();
+
     public NetworkFabric(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
@@ -50,6 +53,18 @@ public final class NetworkFabric {
     /** Sets the least one-way delay; each segment takes up to twice as long. */
     public void setLatencyNs(long newLatencyNs) {
         latencyNs = newLatencyNs;
+    }
+
+    /** Drops every frame that starts with {@code header} until the returned action runs, as if its sender did not know that message. */
+    public Runnable dropFrames(int header) {
+        droppedHeaders.add(header);
+        return () -> droppedHeaders.remove(header);
+    }
+
+    boolean isDropped(DirectBuffer buffer, int offset, int length) {
+        return !droppedHeaders.isEmpty()
+                && length >= Integer.BYTES
+                && droppedHeaders.contains(buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN));
     }
 
     public void addObserver(FrameObserver observer) {

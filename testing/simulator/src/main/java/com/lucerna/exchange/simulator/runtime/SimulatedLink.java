@@ -133,7 +133,7 @@ final class SimulatedLink implements Link {
         if (length > maxSendBytes) {
             throw new AssertionError("frame length=" + length + " exceeds maxSendBytes=" + maxSendBytes);
         }
-        if (isOpen()) {
+        if (isOpen() && !fabric.isDropped(buffer, offset, length)) {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
             unflushed.add(frame);

@@ -105,6 +105,23 @@ class CancelOnDisconnectTest {
         assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::pause, 2_000));
     }
 
+    /** To the operators this looks like a suspension of their machines, during which the client was away. */
+    @Test
+    @ExpectedFailure(
+            bug = "lead-clock-step-cancels-absent-session",
+            message = "the taker's fills against the maker's bid")
+    void ordersStayIfTheClocksStepForwardDuringABriefAbsence() {
+        assertFillCount(1, simulation -> {
+            detachMaker(simulation).close();
+            simulation.runForMs(10);
+            simulation.getActiveCluster().listHosts().forEach(host -> host.setClockOffsetMs(900));
+            simulation.runForMs(200);
+            getMaker(simulation).connect();
+            simulation.runForMs(100);
+            sendTakerOrder(simulation);
+        });
+    }
+
     /** To the operators this looks like the pause above. */
     @Test
     @ExpectedFailure(bug = "x6-silent-gateway", message = "the taker's fills against the maker's bid")

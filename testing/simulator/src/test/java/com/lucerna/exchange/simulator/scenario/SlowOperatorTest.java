@@ -80,11 +80,13 @@ class SlowOperatorTest {
             simulation.waitUntilHealthy();
             Runnable repair = injectOnAll(simulation, operator -> operator.starveCpus(200));
 
-            simulation.runForMs(10_000);
-
-            assertThat(simulation.workload.listRefusalReasons())
-                    .as("refusals while all operators are up and connected")
-                    .doesNotContain(Refusal.NO_MAJORITY);
+            // The waits for a CPU are random, and 10 s of them do not always show the bug.
+            for (int round = 0; round < 12; round++) {
+                simulation.runForMs(10_000);
+                assertThat(simulation.workload.listRefusalReasons())
+                        .as("refusals while all operators are up and connected")
+                        .doesNotContain(Refusal.NO_MAJORITY);
+            }
             repair.run();
         });
     }
