@@ -11,13 +11,17 @@ import java.util.List;
  * deposits can take them back from any holder.
  *
  * @param precedingTotal the sum of the deposits before {@code firstNumber}
+ * @param walletTotals the part of that sum that each of some wallets has paid
  */
-public record DepositReceipt(long firstNumber, long precedingTotal, List<Entry> entries, Digest tag) {
+public record DepositReceipt(
+        long firstNumber, long precedingTotal, List<Entry> entries, List<WalletTotal> walletTotals, Digest tag) {
     /** A receipt of this length fits the body of an anonymous request. */
     public static final int MAX_ENTRY_COUNT = 500;
 
     /** One deposit. {@code requestId} is 0 unless {@code isFromWallet}; a funding creates the other deposits. */
     public record Entry(int accountId, long amount, boolean isFromWallet, long requestId) {}
+
+    public record WalletTotal(int accountId, long amount) {}
 
     /**
      * The receipts after a requested deposit number.
@@ -31,6 +35,11 @@ public record DepositReceipt(long firstNumber, long precedingTotal, List<Entry> 
 
     public DepositReceipt {
         entries = List.copyOf(entries);
+        walletTotals = List.copyOf(walletTotals);
+    }
+
+    public DepositReceipt(long firstNumber, long precedingTotal, List<Entry> entries, Digest tag) {
+        this(firstNumber, precedingTotal, entries, List.of(), tag);
     }
 
     public long getLastNumber() {
@@ -48,10 +57,13 @@ public record DepositReceipt(long firstNumber, long precedingTotal, List<Entry> 
                 .writeLong(entry.amount())
                 .writeInt(entry.isFromWallet() ? 1 : 0)
                 .writeLong(entry.requestId()));
+        message.writeInt(walletTotals.size());
+        walletTotals.forEach(total -> message.writeInt(total.accountId()).writeLong(total.amount()));
         return new DepositReceipt(
                 firstNumber,
                 precedingTotal,
                 entries,
+                walletTotals,
                 new Digest(new Hmac(secret.toBytes()).computeTag(message.toBytes())));
     }
 

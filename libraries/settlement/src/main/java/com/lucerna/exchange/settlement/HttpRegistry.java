@@ -117,6 +117,12 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
+    public DepositReceipt getWalletTotals(long checkpointedNumber, long afterAccountId) {
+        return client.getResource(
+                "wallettotals/" + checkpointedNumber + "?after=" + afterAccountId, DepositReceipt.class);
+    }
+
+    @Override
     public DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt) {
         return client.postResource("depositreceipts", receipt, DepositReceipt.Acknowledgment.class);
     }

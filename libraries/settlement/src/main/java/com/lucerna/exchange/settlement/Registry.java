@@ -66,6 +66,12 @@ public interface Registry {
     /** Returns receipts for a page of the deposits after {@code afterNumber} that no registered checkpoint covers. */
     DepositReceipt.Page getDepositReceipts(long afterNumber);
 
+    /**
+     * Returns a receipt without entries, with the totals of the next wallets after {@code afterAccountId} up to at least deposit
+     * {@code checkpointedNumber}. Over HTTP it needs an operator's certificate.
+     */
+    DepositReceipt getWalletTotals(long checkpointedNumber, long afterAccountId);
+
     /** Presents a receipt. If the registry lacks its deposits, it restores them when the administrator accepts the loss. */
     DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt);
 

@@ -66,11 +66,9 @@ final class ConfirmingRoutes implements Routes {
             }
             case "POST checkpoints", "POST approvals", "POST announcements", "POST aborts" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
+            case "GET wallettotals/{id}" -> checkOperator(source);
             case "POST keychanges" -> {
-                if (operator.isEmpty()) {
-                    throw new RegistryRefusalException(
-                            RefusalCode.UNAUTHORIZED, "source=" + source + " lacks an operator's certificate");
-                }
+                checkOperator(source);
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, false);
             }
             default -> {}
@@ -107,6 +105,13 @@ final class ConfirmingRoutes implements Routes {
         }
         confirmation.confirmByAdministrator();
         quorum.waiveReceipts();
+    }
+
+    private static void checkOperator(Object source) {
+        if (findOperator(source).isEmpty()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.UNAUTHORIZED, "source=" + source + " lacks an operator's certificate");
+        }
     }
 
     private static Optional<PeerIdentity> findOperator(Object source) {

@@ -14,11 +14,13 @@ import java.util.stream.Gatherers;
 /** Issues deposit receipts, and restores lost deposits from those that return. The caller holds a transaction. */
 final class DepositReceipts {
     private final Ledger ledger;
+    private final WalletTotals walletTotals;
     private final Digest secret;
     private final Map<Digest, DepositReceipt> lostReceiptsByTag = new ConcurrentHashMap<>();
 
-    DepositReceipts(Ledger ledger, Digest secret) {
+    DepositReceipts(Ledger ledger, WalletTotals walletTotals, Digest secret) {
         this.ledger = ledger;
+        this.walletTotals = walletTotals;
         this.secret = secret;
     }
 
@@ -38,6 +40,18 @@ final class DepositReceipts {
                             .withTag(secret));
                 });
         return receipts;
+    }
+
+    DepositReceipt createTotalsReceipt(long checkpointedNumber, long afterAccountId) {
+        long lastNumber =
+                Math.clamp(checkpointedNumber, walletTotals.getLastReplacedNumber(), ledger.getLastDepositNumber());
+        return new DepositReceipt(
+                        lastNumber + 1,
+                        ledger.getDepositedTotal(lastNumber),
+                        List.of(),
+                        walletTotals.listTotals(lastNumber, afterAccountId, DepositReceipt.MAX_ENTRY_COUNT),
+                        Digest.ZERO)
+                .withTag(secret);
     }
 
     void addReceipt(DepositReceipt receipt) {
@@ -67,14 +81,13 @@ final class DepositReceipts {
             long number = receipt.firstNumber();
             long precedingTotal = receipt.precedingTotal();
             replaceUnknownDeposits(number - 1, precedingTotal, report);
+            restoreWalletTotals(receipt, report);
             for (DepositReceipt.Entry entry : receipt.entries()) {
                 if (number == ledger.getLastDepositNumber() + 1
                         && precedingTotal == ledger.getDepositedTotal(number - 1)) {
                     long debitedAmount = ledger.restoreDeposit(entry);
-                    long debt = ledger.getWalletDebt(entry.accountId());
-                    report.add("restored deposit_number=" + number + " account=" + entry.accountId() + " amount="
-                            + formatAmount(entry.amount()) + " wallet_debit=" + formatAmount(debitedAmount)
-                            + (debt > 0 ? " wallet_debt=" + formatAmount(debt) : ""));
+                    report.add("restored deposit_number=" + number
+                            + formatDebit(entry.accountId(), entry.amount(), debitedAmount));
                 }
                 number++;
                 precedingTotal += entry.amount();
@@ -82,6 +95,25 @@ final class DepositReceipts {
         }
         replaceUnknownDeposits(lastNumber, lastTotal, report);
         return report;
+    }
+
+    /** Debits each wallet for its deposits before {@code receipt} that were not restored one by one. */
+    private void restoreWalletTotals(DepositReceipt receipt, List<String> report) {
+        long lastNumber = receipt.firstNumber() - 1;
+        for (DepositReceipt.WalletTotal total : receipt.walletTotals()) {
+            long amount = walletTotals.restoreTotal(total, lastNumber);
+            if (amount > 0) {
+                long debitedAmount = ledger.debitReplacedDeposits(total.accountId(), amount);
+                report.add("debited last_deposit_number=" + lastNumber
+                        + formatDebit(total.accountId(), amount, debitedAmount));
+            }
+        }
+    }
+
+    private String formatDebit(int accountId, long amount, long debitedAmount) {
+        long debt = ledger.getWalletDebt(accountId);
+        return " account=" + accountId + " amount=" + formatAmount(amount) + " wallet_debit="
+                + formatAmount(debitedAmount) + (debt > 0 ? " wallet_debt=" + formatAmount(debt) : "");
     }
 
     private void replaceUnknownDeposits(long lastNumber, long lastTotal, List<String> report) {

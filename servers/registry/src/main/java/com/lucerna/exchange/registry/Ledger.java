@@ -153,20 +153,9 @@ final class Ledger {
      * minted as a debt of the wallet, which the repetition of that payment settles.
      */
     long restoreDeposit(DepositReceipt.Entry entry) {
-        long debitedAmount = entry.isFromWallet()
-                ? Math.min(entry.amount(), getWallet(entry.accountId()).balance())
-                : 0;
-        if (debitedAmount > 0) {
-            adjustWallet(entry.accountId(), -debitedAmount, 0);
-        }
+        long debitedAmount = entry.isFromWallet() ? debitWallet(entry.accountId(), entry.amount()) : 0;
         if (debitedAmount < entry.amount()) {
             putTotals(addWithinLimit("mintedTotal", getMintedTotal(), entry.amount() - debitedAmount), getPaidTotal());
-            if (entry.isFromWallet()) {
-                tables.putRow(
-                        "wallet_debts",
-                        entry.accountId(),
-                        getWalletDebt(entry.accountId()) + entry.amount() - debitedAmount);
-            }
         }
         long lastNumber = getLastDepositNumber();
         insertDeposit(
@@ -188,6 +177,25 @@ final class Ledger {
                     List.of(new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, Math.max(1, missingTotal - (missingCount - 1)))));
             applyGrants(Collections.nCopies(missingCount - 1, new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, 1)));
         }
+    }
+
+    /** Debits a wallet for deposits that {@link #replaceLostDeposits} has minted again, and returns the amount that it paid. */
+    long debitReplacedDeposits(int accountId, long amount) {
+        long debitedAmount = debitWallet(accountId, amount);
+        putTotals(getMintedTotal() - debitedAmount, getPaidTotal());
+        return debitedAmount;
+    }
+
+    /** Returns the part of {@code amount} that the balance covers. The remainder becomes a debt. */
+    private long debitWallet(int accountId, long amount) {
+        long debitedAmount = Math.min(amount, getWallet(accountId).balance());
+        if (debitedAmount > 0) {
+            adjustWallet(accountId, -debitedAmount, 0);
+        }
+        if (debitedAmount < amount) {
+            tables.putRow("wallet_debts", accountId, getWalletDebt(accountId) + amount - debitedAmount);
+        }
+        return debitedAmount;
     }
 
     /** Pays what a proven {@code leaf} covers beyond the account's earlier payments. */

@@ -65,6 +65,9 @@ final class RegistryRoutes implements Routes {
             case "POST receipts" -> registry.renewReceipt(parseJson(body, JournalReceipt.class));
             case "GET depositreceipts" ->
                 registry.getDepositReceipts(parsePage(uri).after());
+            case "GET wallettotals/{id}" ->
+                registry.getWalletTotals(
+                        parseLong("number", path.group(2)), parsePage(uri).after());
             case "POST depositreceipts" -> registry.postDepositReceipt(parseJson(body, DepositReceipt.class));
             case "GET clusterreceipts" -> registry.getClusterReceipt();
             case "POST clusterreceipts" -> {

@@ -61,7 +61,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         keys = new KeyTable(tables);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
         clusterReceipts = new ClusterReceipts(clusters, receipts, genesis.walletMasterSecret());
-        depositReceipts = new DepositReceipts(ledger, genesis.walletMasterSecret());
+        depositReceipts = new DepositReceipts(ledger, new WalletTotals(tables), genesis.walletMasterSecret());
     }
 
     /** Creates a registry that loses its contents when it is closed, for tests. */
@@ -153,6 +153,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
             return new DepositReceipt.Page(
                     checkpointedNumber, depositReceipts.createReceipts(Math.max(afterNumber, checkpointedNumber)));
         });
+    }
+
+    @Override
+    public DepositReceipt getWalletTotals(long checkpointedNumber, long afterAccountId) {
+        return computeReadOnly(() -> depositReceipts.createTotalsReceipt(checkpointedNumber, afterAccountId));
     }
 
     @Override

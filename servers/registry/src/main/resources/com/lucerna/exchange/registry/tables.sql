@@ -51,3 +51,8 @@ CREATE TABLE issued_keys (
 CREATE TABLE revoked_keys (
     key_id INTEGER PRIMARY KEY
 ) STRICT;
+CREATE TABLE replaced_wallet_deposits (
+    account_id INTEGER PRIMARY KEY,
+    amount INTEGER NOT NULL CHECK (amount > 0),
+    last_number INTEGER NOT NULL
+) STRICT;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -355,7 +355,6 @@ class DepositRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-registry-09", message = "the wallet after the accepted loss")
     void debitsTheWalletForADepositFromBeforeThePresentCluster() {
         Deposit deposit = depositFunds(1, 30);
         new ReceiptFile(createRegistryWithCheckpointedNumber(deposit.number()), directory).renewReceipt();
@@ -366,6 +365,83 @@ class DepositRecoveryTest {
         assertThat(registry.getWallet(ACCOUNT_ID).balance())
                 .as("the wallet after the accepted loss")
                 .isEqualTo(70);
+    }
+
+    @Test
+    void debitsEachWalletOnceForOldDepositsThatItsTotalAndSingleReceiptsBothCover(@TempDir Path otherDirectory) {
+        depositFunds(1, 1);
+        backupEntryCount = copies.getFirst().getHead().entryCount();
+        depositFunds(2, 2);
+        depositFunds(3, 4);
+        new ReceiptFile(registry, otherDirectory).renewReceipt();
+        new DepositReceiptFile(otherDirectory.resolve("registry-deposits.jsonl"))
+                .replaceReceipts(registry.getDepositReceipts(3).receipts());
+        new ReceiptFile(createRegistryWithCheckpointedNumber(depositFunds(4, 8).number()), directory).renewReceipt();
+        long vaultBalance = registry.getStatus().vaultBalance();
+
+        for (int lossCount = 1; lossCount <= 2; lossCount++) {
+            rollBackAndPresentReceipts(directory);
+            assertThatThrownBy(new ReceiptFile(registry, otherDirectory)::renewReceipt)
+                    .hasMessageContaining("lack confirmed entries");
+            registry.acceptLoss();
+
+            assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(85);
+            assertThat(registry.getStatus().vaultBalance()).isEqualTo(vaultBalance);
+            new ReceiptFile(registry, directory).renewReceipt();
+            new ReceiptFile(registry, otherDirectory).renewReceipt();
+        }
+    }
+
+    @Test
+    void debitsMoreWalletsThanOnePageOfTotalsHolds() {
+        List<Grant> grants = IntStream.range(100, 101 + DepositReceipt.MAX_ENTRY_COUNT)
+                .mapToObj(id -> new Grant(id, 5, 0))
+                .toList();
+        var funding = FundingRequest.createFaucetRequest(2, grants);
+        registry.fundAccounts(funding);
+        grants.forEach(grant ->
+                registry.depositFunds(GENESIS.deriveWalletKey(grant.accountId()).createDepositRequest(1, 3)));
+        var operator = new ReceiptFile(
+                createRegistryWithCheckpointedNumber(registry.getStatus().lastDepositNumber()), directory);
+        operator.renewReceipt();
+        operator.renewReceipt();
+        rollBackAndPresentReceipts(directory);
+
+        assertThat(registry.acceptLoss())
+                .contains(
+                        "debited last_deposit_number=502 account=600 amount=0.000003 wallet_debit=0.000000 wallet_debt=0.000003");
+
+        registry.fundAccounts(funding);
+        assertThat(grants)
+                .allMatch(grant -> registry.getWallet(grant.accountId()).balance() == 2);
+    }
+
+    @Test
+    void debitsTheWalletForADepositWhoseReceiptARotationHasDeleted() throws IOException {
+        var checkpointedNumber = new AtomicLong();
+        var operator = new ReceiptFile(
+                (Registry) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {Registry.class}, (_, method, arguments) -> {
+                            Object result = method.invoke(registry, arguments);
+                            return result instanceof DepositReceipt.Page page
+                                    ? new DepositReceipt.Page(checkpointedNumber.get(), page.receipts())
+                                    : result;
+                        }),
+                directory);
+        for (int requestId = 1; requestId <= 5; requestId++) {
+            long number = depositFunds(requestId, 1).number();
+            operator.renewReceipt();
+            checkpointedNumber.set(number);
+            Files.writeString(
+                    directory.resolve("registry-deposits.jsonl.covered"),
+                    "\n" + " ".repeat(4 << 20),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND);
+        }
+        rollBackAndPresentReceipts(directory);
+
+        assertThat(registry.acceptLoss()).anyMatch(line -> line.startsWith("NOT restored"));
+        assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(95);
     }
 
     private Registry createRegistryWithCheckpointedNumber(long number) {

@@ -12,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Keeps the deposits that no registered checkpoint covers, and the latest covered ones that a wallet has paid. The registry is their
@@ -25,6 +26,7 @@ final class DepositReceiptStore {
     private final DepositReceiptFile coveredFile;
     private final DepositReceiptFile olderCoveredFile;
     private final DepositReceiptFile file;
+    private final WalletTotalStore totals;
 
     /** It is 0 after each start, so that the receipts are fetched again, which replaces damaged lines. */
     private long lastNumber;
@@ -36,19 +38,27 @@ final class DepositReceiptStore {
         file = new DepositReceiptFile(path);
         coveredFile = new DepositReceiptFile(addSuffix(path, ".covered"));
         olderCoveredFile = new DepositReceiptFile(addSuffix(path, ".covered-older"));
+        totals = new WalletTotalStore(registry, addSuffix(path, ".totals"));
     }
 
     /** Stores one more page if the receipts end before {@code registryNumber}, which is the registry's last deposit. */
-    void fetchReceipts(long registryNumber) {
-        if (lastNumber >= registryNumber) {
-            return;
+    void fetchReceipts(long registryNumber) throws IOException {
+        if (lastNumber < registryNumber) {
+            fetchPage();
         }
+        totals.fetchPage();
+    }
+
+    private void fetchPage() {
         DepositReceipt.Page page;
         try {
             page = registry.getDepositReceipts(lastNumber);
         } catch (RegistryRefusalException _) {
             // The registries of earlier releases issue no deposit receipts.
             return;
+        }
+        if (lastNumber == 0 || lastNumber < page.checkpointedNumber()) {
+            totals.startFetch(page.checkpointedNumber());
         }
         if (page.checkpointedNumber() > prunedNumber) {
             pruneReceipts(page.checkpointedNumber());
@@ -99,17 +109,19 @@ final class DepositReceiptStore {
             }
         });
         if (!coveredReceipts.isEmpty()) {
-            rotateCoveredFile();
+            rotateCoveredFile(checkpointedNumber);
             coveredFile.appendReceipts(coveredReceipts);
         }
         file.replaceReceipts(keptReceipts);
         prunedNumber = checkpointedNumber;
     }
 
-    private void rotateCoveredFile() {
+    /** The totals of one rotation cover the file that the next one deletes. */
+    private void rotateCoveredFile(long checkpointedNumber) {
         try {
             if (Files.exists(coveredFile.path()) && Files.size(coveredFile.path()) >= MAX_COVERED_FILE_BYTES) {
                 Files.move(coveredFile.path(), olderCoveredFile.path(), StandardCopyOption.ATOMIC_MOVE);
+                totals.startFetch(checkpointedNumber);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot rotate file=" + coveredFile.path(), e);
@@ -118,7 +130,8 @@ final class DepositReceiptStore {
 
     /** Returns the files in the order of their deposits. */
     private List<DepositReceiptFile> listFiles() {
-        return List.of(olderCoveredFile, coveredFile, file);
+        return Stream.concat(totals.listFiles().stream(), Stream.of(olderCoveredFile, coveredFile, file))
+                .toList();
     }
 
     private static Path addSuffix(Path path, String suffix) {
