@@ -2,8 +2,8 @@
 
 State: open.
 
-A revocation that never reached the registry is still lost in a restore, as the expected failure
-`AdministratorCommandTest.keyRevokedDuringARegistryOutageStaysRevokedAfterARestore` shows.
+A revocation that never reached the registry, and that no surviving log holds, is still lost in a restore, as the expected failure
+`AdministratorCommandTest.keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog` shows.
 
 **Found by** the project itself, and listed as a limit in the manual.
 
@@ -18,10 +18,14 @@ the revoked ids to `history.toml`, whose keys the gateways refuse, and starts `f
 commands was rejected: any trader can log a forged one, and each would cost a verification. Making a revocation wait for the registry was rejected
 too, because it must work while that is down.
 
-**What remains.** A revocation that no operator could post before the loss, because the registry was down or of an earlier release, is recorded
-nowhere, like every other lost entry. The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
+For a revocation that no operator could post, because the registry was down or of an earlier release, `restore` also replays each log of an operator or archive
+on its host that reaches beyond the source (`LostKeyChanges`). A file of pending revocations on each operator was rejected: it would be written after the
+acknowledgment, and be lost with the same disk as the log.
+
+**What remains.** If the registry was down and every log that holds the revocation is lost too, the surviving disks are as if it had never been made, like those after
+every other lost entry. Only refusing revocations while the registry is down would prevent that, and a leaked key would then keep working. The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
 
 **Cost.** Two routes and two tables, whose rows an earlier registry cannot replay. One journal entry for each batch of key changes. After a restore
-of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start.
+of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start. `restore` replays one more log for each that is longer than its source.
 
-**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore` and `KeyChangePublisherTest`.
+**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore` and `KeyChangePublisherTest`.

@@ -22,7 +22,7 @@ Costs:
 - A lone operator no longer registers its queued checkpoints. Claims against them wait until a majority runs.
 - An earlier release states no id. After a restore, an operator therefore refuses such operators of its own cluster. It
   accepts those of other clusters, and archives, because a live upgrade needs them.
-- An operator that missed the restore and still runs an earlier release can post a certificate that it had queued.
+- An operator that missed the restore and still ran an earlier release could post a certificate that it had queued, which was [new-ops-12](new-ops-12-earlier-release-posts-lost-certificate.md).
 
 `EpollNetworkTest` (three tests of history ids), `CertificationTest.postsNoCertificateWithoutAMajorityOfItsHistory` and
 `StandbyRestoreTest` show it.

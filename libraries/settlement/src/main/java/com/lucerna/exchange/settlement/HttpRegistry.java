@@ -6,6 +6,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import javax.net.ssl.SSLContext;
 /** The client of the registry's HTTP API. It never repeats a request that it has sent. */
 public final class HttpRegistry implements Registry, AutoCloseable {
     private final JsonHttpClient client;
+    private String receiptsPath = "receipts";
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public HttpRegistry(URI baseUri, SSLContext sslContext) {
@@ -26,6 +28,14 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return new HttpRegistry(
                 deployment.exchange().registry().createUri("https"),
                 RegistryTls.createClientContext(deployment, nodeName, RegistryTls.REGISTRY_SUBJECT));
+    }
+
+    /** Creates an operator's client, which states its history id with each receipt. An earlier registry ignores that. */
+    public static HttpRegistry createOperatorClient(Deployment deployment, String operatorName) {
+        HttpRegistry registry = createClient(deployment, operatorName);
+        registry.receiptsPath +=
+                "?historyId=" + ExchangeHistory.loadHistory(deployment).historyId();
+        return registry;
     }
 
     /** Creates an anonymous client. Like the other, it requires the key that {@code deployment} pins for the registry. */
@@ -108,7 +118,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     @Override
     public JournalReceipt renewReceipt(JournalReceipt earlier) {
-        return client.postResource("receipts", earlier, JournalReceipt.class);
+        return client.postResource(receiptsPath, earlier, JournalReceipt.class);
     }
 
     @Override

@@ -24,12 +24,14 @@ final class ConfirmingRoutes implements Routes {
     private final SqliteRegistry registry;
     private final JournalConfirmation confirmation;
     private final ReceiptQuorum quorum;
+    private final OperatorHistories histories;
     private final RegistryRoutes routes;
 
     ConfirmingRoutes(SqliteRegistry registry, JournalConfirmation confirmation, ReceiptQuorum quorum) {
         this.registry = registry;
         this.confirmation = confirmation;
         this.quorum = quorum;
+        histories = new OperatorHistories(quorum);
         routes = new RegistryRoutes(registry);
     }
 
@@ -44,6 +46,7 @@ final class ConfirmingRoutes implements Routes {
         Optional<PeerIdentity> operator = findOperator(source);
         switch (RegistryRoutes.formatRoute(method, RegistryRoutes.matchPath(uri))) {
             case "POST receipts" -> {
+                operator.ifPresent(identity -> histories.addReceiptRequest(identity, uri));
                 return renewReceipt(operator, RegistryRoutes.parseJson(body, JournalReceipt.class));
             }
             case "POST confirmations" -> {
@@ -64,7 +67,11 @@ final class ConfirmingRoutes implements Routes {
                 // A repetition waits too, because the entry of its first attempt may still lack receipts.
                 return quorum.awaitCoverage().thenApply(_ -> response);
             }
-            case "POST checkpoints", "POST approvals", "POST announcements", "POST aborts" ->
+            case "POST checkpoints", "POST aborts" -> {
+                confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
+                operator.ifPresent(histories::checkMayPost);
+            }
+            case "POST approvals", "POST announcements" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
             case "GET wallettotals/{id}" -> checkOperator(source);
             case "POST keychanges" -> {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -78,8 +79,19 @@ final class ReceiptQuorum {
 
     /** Returns the operators that have stored no receipt lately, in each required cluster that lacks a majority without them. */
     synchronized List<String> listSilentOperators() {
-        long nowNs = clock.nanoTime();
-        return listMissingOperators(registry.getClusters(), coverage -> nowNs - coverage.timeNs() < CONTACT_TIMEOUT_NS);
+        return listMissingOperators(listRequiredClusters(registry.getClusters()), this::isRecent);
+    }
+
+    /** Returns true for a {@code generation} that is neither confirmed last nor pending. */
+    synchronized boolean isMajorityInContact(int generation) {
+        ClusterHistory history = registry.getClusters();
+        List<ClusterDescription> clusters = Stream.concat(
+                        Stream.of(history.getConfirmedCluster()),
+                        history.findPending().stream()
+                                .map(record -> record.announcement().cluster()))
+                .filter(cluster -> cluster.generation() == generation)
+                .toList();
+        return listMissingOperators(clusters, this::isRecent).isEmpty();
     }
 
     /** Completes once receipts cover the present end of the journal, or with a {@link RegistryUnavailableException}. */
@@ -108,13 +120,17 @@ final class ReceiptQuorum {
         }
     }
 
+    private boolean isRecent(Coverage coverage) {
+        return clock.nanoTime() - coverage.timeNs() < CONTACT_TIMEOUT_NS;
+    }
+
     private boolean isCovered(ClusterHistory history, long entryCount) {
-        return listMissingOperators(history, coverage -> coverage.entryCount() >= entryCount)
+        return listMissingOperators(listRequiredClusters(history), coverage -> coverage.entryCount() >= entryCount)
                 .isEmpty();
     }
 
-    private List<String> listMissingOperators(ClusterHistory history, Predicate<Coverage> isSufficient) {
-        return listRequiredClusters(history).stream()
+    private List<String> listMissingOperators(List<ClusterDescription> clusters, Predicate<Coverage> isSufficient) {
+        return clusters.stream()
                 .flatMap(cluster -> {
                     List<PeerIdentity> missing = JournalConfirmation.listMembers(cluster).stream()
                             .filter(member ->

@@ -24,6 +24,8 @@ import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a start, only evidence lets the registry change its journal. Each reading of the clock is an hour later. */
 class JournalConfirmationTest {
@@ -178,6 +180,44 @@ class JournalConfirmationTest {
         assertClaimRefused("lack confirmed entries");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoints", "aborts"})
+    void takesNoCertificateFromAnEarlierReleaseThatMissedARestore(String path) {
+        var announcement = RegistryFixture.createAnnouncement(1, 3, 5);
+        RegistryFixture.createApprovals(announcement, 1, 0, 1).forEach(registry::postApproval);
+        registry.postAnnouncement(announcement);
+        Object certificate = path.equals("aborts")
+                ? RegistryFixture.createAbort(1, 1, 0, 1)
+                : RegistryFixture.createSubmission(1, 2);
+        confirmByAdministrator();
+        JournalReceipt current = registry.renewReceipt(receipt);
+        sendRequest(createOperator(1, 2), "POST", "receipts", current);
+
+        assertThatThrownBy(() -> sendRequest(createOperator(1, 2), "POST", path, certificate))
+                .hasMessageContaining("until a majority of its cluster runs");
+        sendRequest(createOperator(1, 0), "POST", "receipts?historyId=7", current);
+        assertThatThrownBy(() -> sendRequest(createOperator(1, 2), "POST", path, certificate))
+                .hasMessageContaining("may be of the lost history");
+
+        assertThat(registry.renewReceipt(current)).isEqualTo(current);
+        sendRequest(createOperator(1, 0), "POST", path, certificate);
+        assertThat(registry.renewReceipt(current)).isNotEqualTo(current);
+    }
+
+    @Test
+    void takesTheCertificatesOfARunningClusterOfAnEarlierRelease() {
+        sendRequest(createOperator(2, 0), "POST", "receipts?historyId=7", receipt);
+        for (int round = 0; round < 2; round++) {
+            sendRequest(createOperator(1, 0), "POST", "receipts", receipt);
+            pollClusters(1);
+        }
+        sendRequest(createOperator(1, 0), "POST", "receipts", receipt);
+
+        sendRequest(createOperator(1, 1), "POST", "checkpoints", RegistryFixture.createSubmission(1, 2));
+
+        assertThat(registry.findCheckpoint(2)).isPresent();
+    }
+
     private void startRegistry() {
         registry = new SqliteRegistry(new MirroredJournal(copies.getFirst(), copies.getLast()), GENESIS);
         registry.catchUp();
@@ -211,7 +251,7 @@ class JournalConfirmationTest {
 
     private JournalReceipt presentReceipt(Object operator, JournalReceipt presented) {
         lastPresentedReceipts.put(operator, presented);
-        return (JournalReceipt) sendRequest(operator, "POST", "receipts", presented);
+        return (JournalReceipt) sendRequest(operator, "POST", "receipts?historyId=0", presented);
     }
 
     /** Lets each operator that has presented a receipt since the start fetch the next one, and present that. */

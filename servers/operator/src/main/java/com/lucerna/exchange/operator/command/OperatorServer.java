@@ -108,7 +108,7 @@ final class OperatorServer {
         getLoop(AgentRole.ENGINE).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.FEED).setPollingPolicy(new ShortTimeSlice());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
-        HttpRegistry registry = HttpRegistry.createClient(deployment, name);
+        HttpRegistry registry = HttpRegistry.createOperatorClient(deployment, name);
         var keyPublisher = new KeyChangePublisher(registry);
         Thread.ofPlatform().name("key-publisher").daemon().start(keyPublisher::publishForever);
         node = new OperatorNode(
@@ -134,7 +134,10 @@ final class OperatorServer {
                                         .name("registry-calls")
                                         .daemon()
                                         .factory()),
-                                new ReceiptFile(registry, deployment.getDataDirectory(name))::renewReceipt)),
+                                new ReceiptFile(
+                                                registry,
+                                                deployment.getDataDirectory(name),
+                                                keyPublisher::repeatChanges)::renewReceipt)),
                 engine -> {
                     engine.setKeyListener(keyPublisher);
                     return engineDecorator.apply(engine);

@@ -205,8 +205,8 @@ public final class FitnessMonitor {
                     + ", and another operator reaches shardCount=" + getMaxPeerShardCount());
         }
         if (registry.isCutOff()) {
-            alarms.add("This operator is cut off from the registry, which another operator reaches;"
-                    + " while it leads, deposits are not credited.");
+            alarms.add("This operator is cut off from the registry, which another operator reaches,"
+                    + " or its data disk stalls the write of a receipt; while it leads, deposits are not credited.");
         }
         if (failure.getDelayNs() > 0) {
             alarms.add("This operator recently found that another would serve clients better as the leader.");

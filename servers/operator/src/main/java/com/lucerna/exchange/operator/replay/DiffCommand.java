@@ -9,15 +9,18 @@ import com.lucerna.exchange.volume.DirectVolume;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Names the first difference of two histories. Like diff(1), it exits with 1 if there is one. */
+/** Names the first difference of two histories. Like diff(1), it exits with 1 if there is one. Damage fails it too. */
 @Command(
         name = "diff",
         description =
@@ -54,11 +57,14 @@ public final class DiffCommand extends OfflineCommand {
         return isDifferent ? 1 : 0;
     }
 
-    private static boolean compareLocations(DifferenceFinder finder, DataLocation left, DataLocation right) {
+    static boolean compareLocations(DifferenceFinder finder, DataLocation left, DataLocation right) {
         boolean isDifferent;
+        List<String> damages = new ArrayList<>();
         try (var leftLog = new OfflineLogReader(new DirectVolume(left.logDirectory()));
                 var rightLog = new OfflineLogReader(new DirectVolume(right.logDirectory()))) {
             isDifferent = finder.compareSteps(createSteps(leftLog), createSteps(rightLog));
+            Optional.ofNullable(leftLog.getDamage()).ifPresent(damage -> damages.add(left.name() + ": " + damage));
+            Optional.ofNullable(rightLog.getDamage()).ifPresent(damage -> damages.add(right.name() + ": " + damage));
         }
         List<StoredSnapshot> rightSnapshots = StoredSnapshot.listSnapshots(right.snapshotDirectory());
         for (StoredSnapshot leftSnapshot : StoredSnapshot.listSnapshots(left.snapshotDirectory())) {
@@ -68,6 +74,13 @@ public final class DiffCommand extends OfflineCommand {
                     return true;
                 }
             }
+        }
+        Stream.of(left, right)
+                .flatMap(location -> StoredSnapshot.listManifestFiles(location.snapshotDirectory()).stream())
+                .filter(file -> StoredSnapshot.findSnapshot(file).isEmpty() && Files.exists(file))
+                .forEach(file -> damages.add(file + " fails its checksum"));
+        if (!isDifferent && !damages.isEmpty()) {
+            throw new UserInputException("the comparison is incomplete: " + String.join("; ", damages));
         }
         return isDifferent;
     }

@@ -50,6 +50,9 @@ final class DifferenceFinder {
         List<ChunkDescriptor> leftChunks = left.manifest().chunks();
         List<ChunkDescriptor> rightChunks = right.manifest().chunks();
         if (leftChunks.equals(rightChunks)) {
+            // Equal manifests say nothing about the files of the chunks.
+            left.readChunks(leftChunks, (_, _) -> {});
+            right.readChunks(rightChunks, (_, _) -> {});
             out.println(label + ": no difference");
             return false;
         }

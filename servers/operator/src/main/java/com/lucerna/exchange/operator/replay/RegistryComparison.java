@@ -1,9 +1,13 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
+import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -35,6 +39,38 @@ final class RegistryComparison {
                             + " 'Registry has lost entries' first: "
                             + failures.getLast().getMessage(),
                     failures.getLast());
+        }
+    }
+
+    /**
+     * Throws if the source starts after the checkpoint of {@code latestEpoch}, and may be of a history that the last restore
+     * abandoned. It would then hold balances that the vault has paid against a checkpoint of the other history.
+     */
+    static void checkLineage(DataLocation location, Replayer.Report source, long latestEpoch, ExchangeHistory current) {
+        boolean isOfCurrentHistory = source.state().getTimeMs() >= current.restoredAtMs()
+                || DirectoryOwner.findOwner(location.logDirectory())
+                        .filter(owner -> owner.historyId() == current.historyId())
+                        .isPresent();
+        if (source.verifiedEpoch() < latestEpoch && !isOfCurrentHistory) {
+            throw new UserInputException(location.name()
+                    + " is from before the last restore, and starts after the registered checkpoint of epoch="
+                    + latestEpoch
+                    + ", so it may not contain the withdrawals that were paid against it; use a later source."
+                    + " To repeat that restore with its own source, pass --history-id " + current.historyId());
+        }
+    }
+
+    /** Throws if the registry would refuse every checkpoint of the cluster that is active in {@code lastState}. */
+    static void checkGeneration(String sourceName, ClusterState lastState, ClusterHistory clusters) {
+        int generation = lastState.getGeneration();
+        int confirmedGeneration = clusters.getConfirmedCluster().generation();
+        boolean isPending = clusters.findPending()
+                .filter(record -> record.announcement().cluster().generation() == generation)
+                .isPresent();
+        if (generation != confirmedGeneration && !isPending) {
+            throw new UserInputException(sourceName + " ends while generation=" + generation
+                    + " is active, but the registry has confirmed generation=" + confirmedGeneration
+                    + " and no pending handoff to that one; use another source, or a newer copy of the registry");
         }
     }
 

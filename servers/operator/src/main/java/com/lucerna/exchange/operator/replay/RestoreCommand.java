@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RegistryStatus;
@@ -140,7 +141,7 @@ public final class RestoreCommand extends OfflineCommand {
                 "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
                         + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.",
                 "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals."
-                        + " Gateways refuse the keys whose revocation the registry has recorded.");
+                        + " Gateways refuse the keys whose revocation the registry or a log on this host has recorded.");
         out.println(summary);
         if (!isLossAccepted) {
             out.println(
@@ -155,12 +156,14 @@ public final class RestoreCommand extends OfflineCommand {
         // Hosts that restore the same source derive the same id.
         ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
         long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
-        KeyChanges keys;
+        KeyChanges registeredKeys;
         LogEntry lostAbort;
         try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
-            keys = registry.getKeyChanges();
+            registeredKeys = registry.getKeyChanges();
             lostAbort = LostAbort.findEntry(state, registry.getClusters()).orElse(null);
         }
+        KeyChanges keys = new LostKeyChanges(registeredKeys, state.getPosition(), out)
+                .collectChanges(deployment, cluster.generation());
         var history = new ExchangeHistory(
                 Deployment.FORMAT_VERSION,
                 Objects.requireNonNullElse(historyId, derivedId),
@@ -190,10 +193,17 @@ public final class RestoreCommand extends OfflineCommand {
                 + ".");
         out.println("history_id=" + pending.history().historyId() + "; copy " + ExchangeHistory.FILE_NAME
                 + " to every host that does not run this command, and repeat 'lucerna bundle'.");
+        if (pending.history().parseRevokedKeyIds().contains(Limits.ADMIN_KEY_ID)) {
+            out.println("Gateways refuse the revoked key " + Limits.ADMIN_KEY_ID
+                    + ". If its replacement is lost, remove it from"
+                    + " revoked_key_ids in the " + ExchangeHistory.FILE_NAME
+                    + " of one gateway that only the administrator reaches,"
+                    + " and replace and revoke it again there.");
+        }
     }
 
     /** A history that ends before a registered checkpoint would hold balances that the vault may have paid out. */
-    private static Replayer.Report verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
+    private Replayer.Report verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
         try (var history = new RecordedHistory(deployment, location, null);
                 HttpRegistry registry = HttpRegistry.createClient(deployment)) {
             reportDamage(history, out);
@@ -208,6 +218,11 @@ public final class RestoreCommand extends OfflineCommand {
             if (report.state().getEpoch() <= latestEpoch) {
                 throw createOutdatedSourceError(location.name(), report.state(), latestEpoch);
             }
+            ExchangeHistory current = ExchangeHistory.loadHistory(deployment);
+            if (!Objects.equals(historyId, current.historyId())) {
+                RegistryComparison.checkLineage(location, report, latestEpoch, current);
+            }
+            RegistryComparison.checkGeneration(location.name(), report.state(), registry.getClusters());
             return report;
         }
     }

@@ -25,12 +25,18 @@ import org.slf4j.LoggerFactory;
 record StoredSnapshot(Path directory, String baseName, SnapshotManifest manifest) {
     /** Returns the snapshots with a valid manifest in {@code directory}, evidence included, the oldest first. */
     static List<StoredSnapshot> listSnapshots(Path directory) {
-        var volume = new DirectVolume(directory);
-        return volume.listNames().stream()
-                .filter(name -> name.endsWith(SnapshotFiles.MANIFEST))
-                .flatMap(name -> findSnapshot(directory.resolve(name)).stream())
+        return listManifestFiles(directory).stream()
+                .flatMap(file -> findSnapshot(file).stream())
                 .sorted(Comparator.comparingLong(StoredSnapshot::getEpoch))
                 .toList();
+    }
+
+    static List<Path> listManifestFiles(Path directory) {
+        return new DirectVolume(directory)
+                .listNames().stream()
+                        .filter(name -> name.endsWith(SnapshotFiles.MANIFEST))
+                        .map(directory::resolve)
+                        .toList();
     }
 
     /** Returns nothing if {@code manifestFile} fails its checksum. */

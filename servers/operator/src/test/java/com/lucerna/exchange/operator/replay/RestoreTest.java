@@ -2,9 +2,11 @@ package com.lucerna.exchange.operator.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
@@ -186,11 +188,50 @@ class RestoreTest {
                         registeredState == ClusterRecord.State.ABORTED ? HandoffPhase.ABORTED : HandoffPhase.ANNOUNCED);
     }
 
+    /** The source starts with the snapshot of epoch 3, ends at 5 s, and is of history 0. */
+    @ParameterizedTest(name = "registeredEpoch={0} historyId={1} restoredAtMs={2}")
+    @CsvSource({"2, 7, 6000, true", "3, 7, 6000, false", "-1, 7, 6000, false", "2, 7, 4000, false", "2, 0, 6000, false"
+    })
+    void refusesAnAbandonedHistoryThatStartsAfterTheRegisteredCheckpoint(
+            long registeredEpoch, long historyId, long restoredAtMs, boolean isRefused) {
+        Replayer.Report report = replayHistory(source, registeredEpoch);
+
+        Throwable refusal = catchThrowable(() -> RegistryComparison.checkLineage(
+                source, report, registeredEpoch, new ExchangeHistory(1, historyId, restoredAtMs, 0, 0)));
+
+        assertThat(refusal != null).isEqualTo(isRefused);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesASourceWhoseClusterTheRegistryHasAborted(ClusterRecord.State registeredState) {
+        ClusterDescription cluster = DeploymentIdentities.describeCluster(exchange.deployment.loadCluster(1));
+        var other = new ClusterDescription(2, cluster.members());
+        var clusters = new ClusterHistory(List.of(
+                new ClusterRecord(new Announcement("test", 0, other, 0, 0), null, ClusterRecord.State.CONFIRMED),
+                new ClusterRecord(
+                        new Announcement("test", 1, cluster, RulesVersion.CURRENT, 2), null, registeredState)));
+        ClusterState state = replayState(source);
+
+        Throwable refusal = catchThrowable(() -> RegistryComparison.checkGeneration(source.name(), state, clusters));
+
+        assertThat(refusal != null).isEqualTo(registeredState == ClusterRecord.State.ABORTED);
+    }
+
     private ClusterState replayState(DataLocation location) {
+        return replayHistory(location, -1).state();
+    }
+
+    private Replayer.Report replayHistory(DataLocation location, long registeredEpoch) {
         try (var history = new RecordedHistory(exchange.deployment, location, null)) {
-            return new Replayer(history, _ -> Optional.empty(), new PrintWriter(Writer.nullWriter()))
-                    .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {})
-                    .state();
+            return new Replayer(
+                            history,
+                            epoch -> Optional.of(epoch)
+                                    .filter(_ -> epoch == registeredEpoch)
+                                    .map(exchange::certifyEpoch)
+                                    .map(CheckpointCertificate::checkpoint),
+                            new PrintWriter(Writer.nullWriter()))
+                    .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
@@ -18,6 +19,7 @@ import com.lucerna.exchange.settlement.DepositReceiptFile;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -220,6 +222,27 @@ class DepositRecoveryTest {
                 (_, method, arguments) -> method.getName().equals("renewReceipt")
                         ? renewal.apply((JournalReceipt) arguments[0])
                         : method.invoke(registry, arguments));
+    }
+
+    @Test
+    void reportsTheKeyChangesAgainAfterAnAcceptedLoss() {
+        var current = (Registry) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Registry.class},
+                (_, method, arguments) -> method.invoke(registry, arguments));
+        var publisher = new KeyChangePublisher(current);
+        var operator = new ReceiptFile(current, directory, publisher::repeatChanges);
+        publisher.onKeyChanged(9, false);
+        publisher.onKeyChanged(9, true);
+        publisher.publishChanges();
+        operator.renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        operator.renewReceipt();
+        publisher.publishChanges();
+
+        assertThat(registry.getKeyChanges()).isEqualTo(new KeyChanges(9, List.of(9)));
     }
 
     @Test

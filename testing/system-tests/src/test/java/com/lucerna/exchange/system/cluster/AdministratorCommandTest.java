@@ -16,6 +16,7 @@ import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.console.ConsoleServer;
 import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -182,8 +183,21 @@ final class AdministratorCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb27", message = "the refusal of a key that was revoked during a registry outage")
     void keyRevokedDuringARegistryOutageStaysRevokedAfterARestore() {
+        checkRevocationDuringARegistryOutage(() -> {});
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb27", message = "the refusal of a key that was revoked during a registry outage")
+    void keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog() {
+        checkRevocationDuringARegistryOutage(() -> {
+            Node.listArchives(deployment).forEach(cluster::killNode);
+            Stream.concat(cluster.listOperators().stream(), Node.listArchives(deployment).stream())
+                    .forEach(new ProcessFaults(cluster)::wipeDisk);
+        });
+    }
+
+    private void checkRevocationDuringARegistryOutage(Runnable diskFault) {
         int keyId;
         try (ExchangeClient trader = exchange.start().connectNewTrader()) {
             keyId = trader.getAccount().accountId();
@@ -193,6 +207,7 @@ final class AdministratorCommandTest {
         exchange.administer(new AdminCommands().revokeKey(keyId));
         cluster.listOperators().forEach(cluster::killNode);
         Node.listGateways(deployment).forEach(cluster::killNode);
+        diskFault.run();
         cluster.startNode(Node.REGISTRY);
         cluster.waitUntilReady(List.of(Node.REGISTRY));
 

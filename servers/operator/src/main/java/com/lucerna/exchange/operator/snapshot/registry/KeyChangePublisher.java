@@ -18,6 +18,7 @@ public final class KeyChangePublisher implements KeyListener {
 
     private final Registry registry;
     private final Set<Integer> revokedKeyIds = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> allRevokedKeyIds = ConcurrentHashMap.newKeySet();
     private final AtomicInteger maxIssuedKeyId = new AtomicInteger();
     private final Semaphore changeSignal = new Semaphore(0);
     private boolean isFailing;
@@ -29,10 +30,17 @@ public final class KeyChangePublisher implements KeyListener {
     @Override
     public void onKeyChanged(int keyId, boolean isRevoked) {
         if (isRevoked) {
+            allRevokedKeyIds.add(keyId);
             revokedKeyIds.add(keyId);
         } else {
             maxIssuedKeyId.accumulateAndGet(keyId, Math::max);
         }
+        changeSignal.release();
+    }
+
+    /** Queues every change since the start again, for a registry that has lost entries. */
+    public void repeatChanges() {
+        revokedKeyIds.addAll(allRevokedKeyIds);
         changeSignal.release();
     }
 

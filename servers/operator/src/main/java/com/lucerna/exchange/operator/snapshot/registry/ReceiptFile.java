@@ -30,6 +30,7 @@ public final class ReceiptFile {
     private final Path file;
     private final DepositReceiptStore deposits;
     private final ClusterReceiptStore clusters;
+    private final Runnable lossListener;
     /** Null until the file is read. */
     private @Nullable JournalReceipt savedReceipt;
 
@@ -38,6 +39,12 @@ public final class ReceiptFile {
     private boolean isWriteFailing;
 
     public ReceiptFile(Registry registry, Path dataDirectory) {
+        this(registry, dataDirectory, () -> {});
+    }
+
+    /** Runs {@code lossListener} when a receipt shows that the administrator has accepted a loss of the registry's entries. */
+    public ReceiptFile(Registry registry, Path dataDirectory, Runnable lossListener) {
+        this.lossListener = lossListener;
         this.registry = registry;
         file = dataDirectory.resolve(NAME_PREFIX + "receipt.json");
         clusters = new ClusterReceiptStore(registry, dataDirectory.resolve(NAME_PREFIX + "clusters.json"));
@@ -54,6 +61,7 @@ public final class ReceiptFile {
         JournalReceipt receipt = exchangeReceipt(earlier);
         try {
             if (receipt.lossCount() != earlier.lossCount()) {
+                lossListener.run();
                 deposits.archiveReceipts(".loss-" + receipt.lossCount());
             }
             if (!receipt.equals(earlier)) {
