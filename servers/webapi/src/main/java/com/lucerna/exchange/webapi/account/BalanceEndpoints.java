@@ -94,19 +94,26 @@ public final class BalanceEndpoints {
                 .filter(market -> hasAllMarkets || positions.containsKey(market.getId()))
                 .sorted(Comparator.comparingInt(Market::getId))
                 .map(market -> formatPosition(
-                        view.state(), market, positions.getOrDefault(market.getId(), createFlatPosition(market)))));
+                        view.state(),
+                        market,
+                        positions.getOrDefault(market.getId(), createFlatPosition(market)),
+                        hasAllMarkets)));
     }
 
     private static AccountState.Position createFlatPosition(Market market) {
         return new AccountState.Position(market.getId(), 0, 0, market.state().markPriceTicks(), 0, 0);
     }
 
-    private ObjectNode formatPosition(AccountState state, Market market, AccountState.Position position) {
+    private ObjectNode formatPosition(
+            AccountState state, Market market, AccountState.Position position, boolean isVersion2) {
         var brackets = new MarginBrackets(market);
         long notional = market.computeNotional(position.markPriceTicks(), position.lots());
         long liquidationTicks = brackets.findLiquidationPrice(position, state.equity() - state.maintenanceMargin());
+        long exposure = market.computeNotional(
+                position.markPriceTicks(),
+                Math.max(position.lots() + position.openBuyLots(), position.openSellLots() - position.lots()));
         // The account and positionRisk calls spell the profit and the notional limit differently.
-        return Json.createObject()
+        ObjectNode reply = Json.createObject()
                 .put("symbol", market.getSymbol())
                 .put("positionSide", "BOTH")
                 .put("positionAmt", market.formatQuantity(position.lots()))
@@ -116,7 +123,8 @@ public final class BalanceEndpoints {
                 .put("unRealizedProfit", Json.formatCash(notional - position.cost()))
                 .put("unrealizedProfit", Json.formatCash(notional - position.cost()))
                 .put("liquidationPrice", market.formatPrice(liquidationTicks))
-                .put("leverage", Integer.toString(brackets.getMaxLeverage()))
+                .put("initialMargin", Json.formatCash(brackets.computeInitialMargin(exposure)))
+                .put("maintMargin", Json.formatCash(brackets.computeInitialMargin(Math.abs(notional)) / 2))
                 .put("maxNotionalValue", brackets.formatMaxNotional())
                 .put("maxNotional", brackets.formatMaxNotional())
                 .put("isolated", false)
@@ -124,5 +132,9 @@ public final class BalanceEndpoints {
                 .put("isolatedWallet", "0")
                 .put("marginType", "cross")
                 .put("marginAsset", quoteAsset);
+        // CCXT derives the initial margin from the leverage if there is one. Binance's version 3 never has it.
+        return isVersion2 || brackets.isInFirstBracket(Math.abs(notional))
+                ? reply.put("leverage", Integer.toString(brackets.getMaxLeverage()))
+                : reply;
     }
 }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -56,7 +57,7 @@ public final class OrderFormat {
 
     /** Writes an order with a trigger as an algo order. It keeps its id when it fires. */
     public static ObjectNode formatAlgoOrder(OrderState order, Market market) {
-        return formatCommonFields(order, market, "createTime")
+        ObjectNode reply = formatCommonFields(order, market, "createTime")
                 .put("algoId", order.orderId())
                 .put("clientAlgoId", order.clientOrderId())
                 .put("algoType", "CONDITIONAL")
@@ -67,6 +68,12 @@ public final class OrderFormat {
                 .put("actualOrderId", order.hasTriggered() ? Long.toString(order.orderId()) : "")
                 .put("actualPrice", market.formatAveragePrice(order.filledNotional(), order.filledLots()))
                 .put("actualQty", market.formatQuantity(order.filledLots()));
+        return addExecution(reply, market, order.filledLots(), order.filledNotional());
+    }
+
+    /** Returns the client order id that marks a fill of a liquidation or deleveraging. */
+    public static String formatForcedOrderId(FillKind kind, long tradeId) {
+        return kind == FillKind.DELEVERAGE ? "adl_autoclose" : "autoclose-" + tradeId;
     }
 
     private static ObjectNode formatCommonFields(OrderState order, Market market, String createTimeName) {
@@ -107,15 +114,13 @@ public final class OrderFormat {
         };
     }
 
+    /** CCXT takes {@code TRIGGERED} and {@code FINISHED} for a complete fill of the order, which has the same id. */
     private static String formatAlgoStatus(OrderState order) {
         return switch (order.status()) {
             case UNTRIGGERED -> "NEW";
-            case OPEN -> "TRIGGERED";
+            case OPEN -> "TRIGGERING";
             case FILLED -> "FINISHED";
-            default ->
-                order.hasTriggered()
-                        ? "FINISHED"
-                        : order.reason() == OrderReason.TRIGGER_REJECTED ? "REJECTED" : formatStatus(order);
+            default -> order.reason() == OrderReason.TRIGGER_REJECTED ? "REJECTED" : formatStatus(order);
         };
     }
 

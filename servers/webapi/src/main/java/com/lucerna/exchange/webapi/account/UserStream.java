@@ -151,7 +151,7 @@ public final class UserStream {
         if (fill.orderId() != 0) {
             fillsByOrder.computeIfAbsent(fill.orderId(), _ -> new ArrayList<>()).add(fill);
         } else {
-            String name = fill.kind() == FillKind.DELEVERAGE ? "adl_autoclose" : "autoclose";
+            String name = OrderFormat.formatForcedOrderId(fill.kind(), fill.tradeId());
             long notional = market.computeNotional(fill.priceTicks(), fill.lots());
             publishOrder(
                     new OrderState(
@@ -198,9 +198,6 @@ public final class UserStream {
         OrderState order = OrderState.decodeEvent(event);
         boolean isClosed = order.status() == OrderStatus.CANCELLED || order.status() == OrderStatus.FILLED;
         boolean isNew = order.reason() == OrderReason.PLACED || order.reason() == OrderReason.TRIGGERED;
-        if (order.triggerPriceTicks() != 0 && (isClosed || isNew)) {
-            publish("ALGO_UPDATE", order.updateTimeMs(), "o", renameFields(OrderFormat.formatAlgoOrder(order, market)));
-        }
         List<Fill> fills = Objects.requireNonNullElse(fillsByOrder.remove(order.orderId()), List.of());
         // Clients attach a trade only to an order that they know. An order that closes on entry has no event of its
         // placement.
@@ -217,6 +214,9 @@ public final class UserStream {
             publishOrder(order, OrderFormat.formatStatus(order), null);
         } else if (order.reason() != OrderReason.TRADED && !tradedOnEntry) {
             publishOrder(order, isNew ? "NEW" : "AMENDMENT", null);
+        }
+        if (order.triggerPriceTicks() != 0 && (isClosed || isNew)) {
+            publish("ALGO_UPDATE", order.updateTimeMs(), "o", renameFields(OrderFormat.formatAlgoOrder(order, market)));
         }
         if (isClosed) {
             CompletableFuture<OrderState> waiter = closeWaiters.get(order.orderId());
@@ -291,6 +291,9 @@ public final class UserStream {
                     .put("t", fill.tradeId())
                     .put("m", fill.kind() == FillKind.MAKER)
                     .put("rp", Json.formatCash(fill.realizedPnl()));
+            if (fill.kind() == FillKind.LIQUIDATION) {
+                fields.put("o", "LIQUIDATION").put("ot", "LIQUIDATION");
+            }
         }
         publish("ORDER_TRADE_UPDATE", timeMs, "o", fields);
     }

@@ -152,9 +152,7 @@ public final class AccountHistoryEndpoints {
                 .put("orderId", fill.orderId())
                 .put("symbol", market.getSymbol())
                 .put("status", "FILLED")
-                .put(
-                        "clientOrderId",
-                        fill.kind() == FillKind.DELEVERAGE ? "adl_autoclose" : "autoclose-" + fill.tradeId())
+                .put("clientOrderId", OrderFormat.formatForcedOrderId(fill.kind(), fill.tradeId()))
                 .put("price", price)
                 .put("avgPrice", price)
                 .put("origQty", quantity)

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.market;
 
+import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.webapi.call.Json;
@@ -53,7 +54,8 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                 .put("quoteAsset", quoteAsset)
                 .put("marginAsset", quoteAsset)
                 .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))
-                .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()));
+                .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()))
+                .put("quotePrecision", Decimals.toCashAmount(1).scale());
         Stream.of("LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET")
                 .forEach(symbol.putArray("orderTypes")::add);
         symbol.putArray("timeInForce")

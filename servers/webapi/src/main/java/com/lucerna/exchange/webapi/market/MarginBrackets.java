@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.webapi.call.Json;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -56,6 +57,32 @@ public final class MarginBrackets {
     /** Returns the notional up to which {@link #getMaxLeverage} applies. */
     public String formatMaxNotional() {
         return brackets.getFirst().cap().toPlainString();
+    }
+
+    /** Returns whether {@link #getMaxLeverage} applies to the whole of {@code notional}, in cash units. */
+    public boolean isInFirstBracket(long notional) {
+        return brackets.size() == 1
+                || Decimals.toCashAmount(notional).compareTo(brackets.getFirst().cap()) <= 0;
+    }
+
+    /** Returns the initial margin of {@code notional} as the engine rounds it, in cash units. */
+    public long computeInitialMargin(long notional) {
+        long deduction = 0;
+        int marginPpm = 0;
+        for (MarketParameters.MarginTier tier : market.getParameters().tiers()) {
+            if (tier.minNotional() <= notional) {
+                deduction += multiplyPpm(tier.minNotional(), tier.initialMarginPpm() - marginPpm, RoundingMode.FLOOR);
+                marginPpm = tier.initialMarginPpm();
+            }
+        }
+        return multiplyPpm(notional, marginPpm, RoundingMode.CEILING) - deduction;
+    }
+
+    private static long multiplyPpm(long amount, int ppm, RoundingMode rounding) {
+        return BigDecimal.valueOf(amount)
+                .multiply(Json.toFraction(ppm))
+                .setScale(0, rounding)
+                .longValueExact();
     }
 
     ArrayNode formatBrackets() {

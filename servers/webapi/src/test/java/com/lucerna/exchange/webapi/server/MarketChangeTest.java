@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.client.MarketParameters.MarginTier;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
@@ -19,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Calls after a change of the markets that the gateway has cached. */
@@ -125,8 +128,47 @@ class MarketChangeTest {
                 .containsExactly("20");
     }
 
+    /** CCXT divides the notional by {@code leverage}, and reads {@code initialMargin} only without that field. */
+    @ParameterizedTest
+    @CsvSource({"4, 0, 20, 10, 20", "30, 0, 450, 225, ''", "-30, 0, 450, 225, ''", "4, 26, 450, 10, 20"})
+    void reportsThePositionsMarginsAndOnlyALeverageThatApplies(
+            long lots, long openBuyLots, String initialMargin, String maintenanceMargin, String leverage)
+            throws IOException {
+        fixture.reads.handlersByTemplateId.put(AccountQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
+            AccountReplyEncoder account =
+                    writer.begin(new AccountReplyEncoder()).sequence(1);
+            account.positionsCount(1)
+                    .next()
+                    .marketId(1)
+                    .lots(lots)
+                    .openBuyLots(openBuyLots)
+                    .markPriceTicks(100);
+            return account;
+        });
+        setMarkets(List.of(new MarginTier(0, 50_000), new MarginTier(1_000_000_000, 200_000)), "M1");
+
+        JsonNode position = sendCall("GET", "v3/positionRisk", "").get(0);
+
+        assertThat(position.path("initialMargin").asString("")).isEqualTo(initialMargin + ".000000");
+        assertThat(position.path("maintMargin").asString("")).isEqualTo(maintenanceMargin + ".000000");
+        assertThat(position.path("leverage").asString("")).isEqualTo(leverage);
+        assertThat(sendCall("GET", "v2/positionRisk", "").findValuesAsString("leverage"))
+                .containsExactly("20");
+    }
+
+    /** Without it, CCXT rounds the sum of an order's fees to the price tick. */
+    @Test
+    void namesThePrecisionOfTheQuoteAsset() throws IOException {
+        assertThat(sendCall("GET", "v1/exchangeInfo", "").findValuesAsString("quotePrecision"))
+                .containsOnly("6");
+    }
+
     /** Lists {@code symbols} with market ids from 1, each with one margin tier. */
     private void setMarkets(int initialMarginPpm, String... symbols) {
+        setMarkets(List.of(new MarginTier(0, initialMarginPpm)), symbols);
+    }
+
+    private void setMarkets(List<MarginTier> marginTiers, String... symbols) {
         fixture.reads.handlersByTemplateId.put(MarketsQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
             marketReads.release();
             MarketsReplyEncoder reply = writer.begin(new MarketsReplyEncoder());
@@ -141,9 +183,14 @@ class MarketChangeTest {
                         .maxPriceTicks(1_000)
                         .maxPositionLots(1_000);
             }
-            MarketsReplyEncoder.TiersEncoder tiers = reply.tiersCount(symbols.length);
+            MarketsReplyEncoder.TiersEncoder tiers = reply.tiersCount(symbols.length * marginTiers.size());
             for (int index = 0; index < symbols.length; index++) {
-                tiers.next().marketId(index + 1).minNotional(0).initialMarginPpm(initialMarginPpm);
+                for (MarginTier tier : marginTiers) {
+                    tiers.next()
+                            .marketId(index + 1)
+                            .minNotional(tier.minNotional())
+                            .initialMarginPpm(tier.initialMarginPpm());
+                }
             }
             return reply;
         });

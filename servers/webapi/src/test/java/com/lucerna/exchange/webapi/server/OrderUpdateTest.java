@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -23,6 +24,7 @@ class OrderUpdateTest {
     private final WebFixture fixture = new WebFixture();
 
     private TestConnection socket;
+    private int triggerPriceTicks;
 
     @BeforeEach
     void openUserStream() throws Exception {
@@ -70,6 +72,37 @@ class OrderUpdateTest {
         assertThat(readUpdates()).containsExactly("TRADE FILLED 2");
     }
 
+    /** CCXT's {@code watchMyLiquidations} takes only the order type {@code LIQUIDATION}. */
+    @ParameterizedTest
+    @CsvSource({"LIQUIDATION, LIQUIDATION, autoclose-0", "DELEVERAGE, MARKET, adl_autoclose"})
+    void namesTheKindOfAForcedFill(FillKind kind, String type, String clientOrderId) throws IOException {
+        publishFill(0, kind, 2);
+
+        JsonNode order = socket.readMessage().get("o");
+        assertThat(order.get("o").asString()).isEqualTo(type);
+        assertThat(order.get("c").asString()).isEqualTo(clientOrderId);
+    }
+
+    /** CCXT stores both kinds of update under one id, and takes {@code TRIGGERED} and {@code FINISHED} for a complete fill. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, OPEN, TRIGGERED, NEW NEW 0;ALGO TRIGGERING 0",
+        "0, CANCELLED, CANCEL_REQUESTED, CANCELED CANCELED 0;ALGO CANCELED 0",
+        "0, CANCELLED, UNFILLED_REMAINDER, EXPIRED EXPIRED 0;ALGO EXPIRED 0",
+        "1, CANCELLED, UNFILLED_REMAINDER, NEW NEW 0;TRADE PARTIALLY_FILLED 1;EXPIRED EXPIRED 1;ALGO EXPIRED 1",
+        "2, FILLED, TRADED, NEW NEW 0;TRADE FILLED 2;ALGO FINISHED 2"
+    })
+    void algoUpdateOfAFiredStopAgreesWithItsOrder(long lots, OrderStatus status, OrderReason reason, String expected)
+            throws IOException {
+        triggerPriceTicks = 5;
+        if (lots > 0) {
+            publishFill(FillKind.TAKER, lots);
+        }
+        publishOrder(status, reason, lots);
+
+        assertThat(readUpdates()).containsExactly(expected.split(";", -1));
+    }
+
     private void publishFill(FillKind kind, long lots) {
         publishFill(1, kind, lots);
     }
@@ -96,6 +129,8 @@ class OrderUpdateTest {
                         .priceTicks(5)
                         .quantityLots(2)
                         .filledLots(filledLots)
+                        .triggerPriceTicks(triggerPriceTicks)
+                        .hasTriggered(triggerPriceTicks == 0 ? Flag.NO : Flag.YES)
                         .clientOrderId("a")));
     }
 
@@ -110,9 +145,9 @@ class OrderUpdateTest {
             if (order != null) {
                 updates.add(String.join(
                         " ",
-                        order.get("x").asString(),
+                        order.path("x").asString("ALGO"),
                         order.get("X").asString(),
-                        order.get("z").asString()));
+                        order.path("z").asString("")));
             }
         }
         return updates;
