@@ -50,7 +50,10 @@ public final class TestExchange implements AutoCloseable {
     private int nextAccountId = 10;
 
     public TestExchange(Path directory, long epochLengthMs) {
-        DeploymentPlan plan = DeploymentPlan.createLocal(3, 2, 1, epochLengthMs);
+        this(directory, DeploymentPlan.createLocal(3, 2, 1, epochLengthMs));
+    }
+
+    TestExchange(Path directory, DeploymentPlan plan) {
         cluster = DeploymentBuilder.createLocalCluster(directory, plan);
     }
 
@@ -59,7 +62,7 @@ public final class TestExchange implements AutoCloseable {
         cluster.start();
         int oracleId = allocateAccountId();
         administer(new AdminCommands()
-                .setMarket(createMarket())
+                .setMarket(createMarket(MARKET_ID, "TEST-USD", /* fundingIntervalMs= */ 0))
                 .setAccount(oracleId, MAX_OPEN_ORDERS, 0)
                 .issueKey(oracleId, oracleId, Set.of(Scope.ORACLE)));
         try (ExchangeClient oracle = connectClient(oracleId)) {
@@ -137,10 +140,10 @@ public final class TestExchange implements AutoCloseable {
         return nextAccountId++;
     }
 
-    private static MarketParameters createMarket() {
+    static MarketParameters createMarket(int marketId, String symbol, long fundingIntervalMs) {
         return new MarketParameters(
-                MARKET_ID,
-                "TEST-USD",
+                marketId,
+                symbol,
                 /* tickSizeNanos= */ 10_000_000,
                 /* lotSizeNanos= */ 1_000_000,
                 /* makerFeePpm= */ 100,
@@ -149,7 +152,7 @@ public final class TestExchange implements AutoCloseable {
                 /* liquidationSlippagePpm= */ 50_000,
                 /* liquidationPenaltyPpm= */ 10_000,
                 /* maxFundingRatePpm= */ 5_000,
-                /* fundingIntervalMs= */ 0,
+                fundingIntervalMs,
                 /* indexTimeoutMs= */ 0,
                 /* impactNotional= */ 10_000 * MILLION,
                 /* maxOrderLots= */ MILLION,

@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
@@ -26,7 +27,7 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Calls the web API of the first gateway from one loopback address. */
+/** Calls the web API of one gateway, by default the first, from one loopback address. */
 final class WebClient implements AutoCloseable {
     private final HttpClient client;
     private final URI baseUri;
@@ -44,6 +45,11 @@ final class WebClient implements AutoCloseable {
                                     .writeValueAsString(Map.of("id", id, "method", method, "params", parameters)),
                             true)
                     .join();
+        }
+
+        /** Returns the messages that have arrived and have not been taken. */
+        List<JsonNode> listMessages() {
+            return List.copyOf(messages);
         }
 
         /** Returns the next reply to a call, and skips events. */
@@ -79,6 +85,10 @@ final class WebClient implements AutoCloseable {
     }
 
     WebClient(Deployment deployment, String localAddress) throws IOException {
+        this(deployment, localAddress, 0);
+    }
+
+    WebClient(Deployment deployment, String localAddress, int gatewayIndex) throws IOException {
         var tls = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(deployment.getAuthorityCertificateFile().toFile())
@@ -89,7 +99,7 @@ final class WebClient implements AutoCloseable {
                 .localAddress(InetAddress.ofLiteral(localAddress))
                 .sslContext(tls.context())
                 .build();
-        var gateway = deployment.exchange().getGateway(0);
+        var gateway = deployment.exchange().getGateway(gatewayIndex);
         baseUri = URI.create("https://" + gateway.host() + ":" + gateway.webPort());
     }
 
