@@ -12,6 +12,6 @@ behind. A full follower never learnt of the archive's return. One more crash the
 **Fix.** Operators pass on the archive's report that they counted last, and each judges it as it would the archive's own. The first version caused
 [found-last-04](found-last-04-empty-operator-releases-peers-logs.md).
 
-**Cost.** Three fields in `PeerStatus`.
+**Cost.** Three fields in `PeerStatus`. [A review](../archive-pin.md) later replaced the relayed report by the coverage.
 
 **Tests.** `ArchiveReportTest`, `ArchiveCoverageTest.ignoresAPeerThatCountsAnIncompleteArchive`.

@@ -17,6 +17,12 @@
       <validValue name="RISK_REDUCING_ONLY">1</validValue>
       <validValue name="NONE">2</validValue>
     </enum>
+    <!-- Whether an operator keeps its log for an archive. LOST lasts from a declaration until an archive has caught up. -->
+    <enum name="ArchiveMode" encodingType="uint8" sinceVersion="3">
+      <validValue name="NONE" sinceVersion="3">0</validValue>
+      <validValue name="EXPECTED" sinceVersion="3">1</validValue>
+      <validValue name="LOST" sinceVersion="3">2</validValue>
+    </enum>
   </types>
 
   <!-- ===== Order port ===== -->
@@ -213,8 +219,11 @@
     <field name="isRegistryReached" id="90" type="Flag" sinceVersion="3"/>
     <field name="unusableMask" id="91" type="OptionalInt32" sinceVersion="3" description="The operators that the sender has no link to, and itself while it recovers or replays"/>
     <field name="archivedPosition" id="92" type="OptionalInt64" sinceVersion="3" description="The highest position that an archive which counts is known to hold"/>
-    <field name="archiveFirstPosition" id="93" type="OptionalInt64" sinceVersion="3" description="As in the archive's report of that position"/>
-    <field name="archiveContinuousPosition" id="94" type="OptionalInt64" sinceVersion="3" description="As in that report"/>
+    <field name="archiveFirstPosition" id="93" type="OptionalInt64" sinceVersion="3" description="The highest firstPosition of an ArchiveReport that the sender counts"/>
+    <field name="archiveContinuousPosition" id="94" type="OptionalInt64" sinceVersion="3" description="Likewise for continuousPosition"/>
+    <field name="archivedTimeMs" id="95" type="OptionalInt64" sinceVersion="3" description="A log time that no archived entry exceeds"/>
+    <field name="archiveMode" id="96" type="ArchiveMode" sinceVersion="3"/>
+    <field name="lastLogIndex" id="97" type="OptionalInt64" sinceVersion="3"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">
@@ -239,9 +248,11 @@
     <field name="reachedShardCount" id="30" type="OptionalInt32" sinceVersion="2" description="As in PeerStatus"/>
     <field name="noticeTerm" id="40" type="OptionalInt64" sinceVersion="3"/>
     <field name="noticeIndex" id="41" type="OptionalInt64" sinceVersion="3" description="Unless 0, the receiver sends its shards a CommitNotice of this entry of the sender's log"/>
-    <field name="archiveFirstPosition" id="42" type="OptionalInt64" sinceVersion="3" description="The highest firstPosition of an ArchiveReport that the sender counts, or 0 if it knows none"/>
-    <field name="archiveContinuousPosition" id="43" type="OptionalInt64" sinceVersion="3" description="Likewise for continuousPosition"/>
-    <field name="archivedPosition" id="44" type="OptionalInt64" sinceVersion="3" description="The highest one that the sender has counted"/>
+    <field name="archiveFirstPosition" id="42" type="OptionalInt64" sinceVersion="3" description="This and the next four fields are as in PeerStatus"/>
+    <field name="archiveContinuousPosition" id="43" type="OptionalInt64" sinceVersion="3"/>
+    <field name="archivedPosition" id="44" type="OptionalInt64" sinceVersion="3"/>
+    <field name="archivedTimeMs" id="45" type="OptionalInt64" sinceVersion="3"/>
+    <field name="archiveMode" id="46" type="ArchiveMode" sinceVersion="3"/>
   </sbe:message>
   <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
        neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady
@@ -277,5 +288,7 @@
     <field name="archivedPosition" id="1" type="int64"/>
     <field name="firstPosition" id="2" type="OptionalInt64" sinceVersion="3" description="Its first one; 1 if only expired entries precede it"/>
     <field name="continuousPosition" id="3" type="OptionalInt64" sinceVersion="3" description="The first one after its last hole, likewise"/>
+    <field name="lastTimeMs" id="4" type="OptionalInt64" sinceVersion="3" description="The log time of its last entry"/>
+    <field name="firstGeneration" id="5" type="OptionalInt32" sinceVersion="3" description="Of its first entry if firstPosition exceeds 1; otherwise 0"/>
   </sbe:message>
 </sbe:messageSchema>

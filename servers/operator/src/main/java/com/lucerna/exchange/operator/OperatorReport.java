@@ -117,6 +117,7 @@ public record OperatorReport(
      * @param hasReproducedDigest in a new cluster, whether this operator has computed a digest that the old one signed
      * @param missingShardCount in a new cluster, the further gateway shards that this operator must reach to take over
      * @param canShutDown in a retired cluster, whether its successor and the registry have all that they need
+     * @param hasUnarchivedEntries in a retired cluster, whether an archive has yet to store some of its entries
      * @param hasDiverged in a new cluster, whether this operator has diverged, before its last start too
      * @param readinessDefects in a new cluster, why it could not take over under this operator's lead, as sentences
      * @param unusableGenerations the new clusters from which one of this operator's gateway shards gets no orders or no feeds
@@ -133,6 +134,7 @@ public record OperatorReport(
             boolean hasReproducedDigest,
             int missingShardCount,
             boolean canShutDown,
+            boolean hasUnarchivedEntries,
             boolean hasDiverged,
             List<String> readinessDefects,
             List<Integer> unusableGenerations) {

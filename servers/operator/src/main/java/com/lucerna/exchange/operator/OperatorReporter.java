@@ -153,6 +153,9 @@ final class OperatorReporter {
                         || (state.getGeneration() > spec.getGeneration()
                                 && isSuccessorActive
                                 && registeredEpoch >= handoffEpoch - 1),
+                replica.getControlEntries().isActivated()
+                        && replica.getControlEntries().isRetired()
+                        && consensus.candidates.getArchivePin().isUnarchived(state.getPosition()),
                 isImporting && consensus.candidateHealth.hasDiverged(),
                 isImporting ? consensus.candidateHealth.listBlockingDefects() : List.of(),
                 consensus.candidates.listUnusableGenerations());

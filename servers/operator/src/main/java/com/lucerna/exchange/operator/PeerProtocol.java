@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.leadership.Fitness;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.LinkProbe;
@@ -57,6 +58,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 && parts.raft.isRecovered()
                 && parts.raft.hasLiveLeader()
                 && !parts.logSpace.isClosedToPins());
+        ArchivePin.Status archives = parts.candidates.getArchivePin().getStatus();
         parts.peers
                 .beginMessage(peerStatusEncoder)
                 .timeMs(parts.logClock.getConfirmedTimeMs())
@@ -74,9 +76,12 @@ final class PeerProtocol implements OperatorLink.Handler {
                                 : SnapshotAligner.CANNOT_SIGN)
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
-                .archivedPosition(parts.candidates.getArchivePin().getArchivedPosition())
-                .archiveFirstPosition(parts.candidates.getArchivePin().getReportedFirstPosition())
-                .archiveContinuousPosition(parts.candidates.getArchivePin().getReportedContinuousPosition())
+                .archiveMode(archives.coverage().mode())
+                .archiveFirstPosition(archives.coverage().firstPosition())
+                .archiveContinuousPosition(archives.coverage().continuousPosition())
+                .archivedPosition(archives.archivedPosition())
+                .archivedTimeMs(archives.archivedTimeMs())
+                .lastLogIndex(parts.log.getLastIndex())
                 .unusableMask(getUnusableMask())
                 .isRegistryReached(FrameWriter.toFlag(parts.registryReach.isReached()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -129,8 +134,14 @@ final class PeerProtocol implements OperatorLink.Handler {
         parts.witnesses.recordPeerEntries(peerId, status);
         parts.candidates
                 .getArchivePin()
-                .recordPeerReport(
-                        status.archivedPosition(), status.archiveFirstPosition(), status.archiveContinuousPosition());
+                .recordPeerStatus(new ArchivePin.Status(
+                        new ArchivePin.Coverage(
+                                status.archiveMode(),
+                                status.archiveFirstPosition(),
+                                status.archiveContinuousPosition()),
+                        status.archivedPosition(),
+                        status.archivedTimeMs()));
+        parts.restorer.getPeerLogs().recordLastIndex(peerId, status.lastLogIndex(), parts.clock.nanoTime());
         // An earlier release sends no hasState.
         boolean hasState = status.hasState() == Flag.YES || status.position() > 0;
         parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());

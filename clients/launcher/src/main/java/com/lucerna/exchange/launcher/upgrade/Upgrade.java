@@ -44,6 +44,7 @@ import java.util.function.Supplier;
 
 /** The administrator's steps of an upgrade. Each blocks until it is done, and throws {@link UserInputException} if refused. */
 public final class Upgrade {
+    private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration LOGGING_TIMEOUT = Duration.ofSeconds(60);
 
@@ -402,17 +403,27 @@ public final class Upgrade {
             throw new UserInputException(
                     "generation=" + generation + " is active, or its successor or the registry still needs it");
         }
-        boolean hasUnarchivedEntries = generation <= confirmedGeneration
-                && readReports(Node.listOperators(deployment, generation), StatusClient.COMMAND_TIMEOUT).stream()
-                        .anyMatch(report -> report.handoff().canShutDown()
-                                && report.alarms().stream()
-                                        .anyMatch(alarm -> alarm.startsWith(ArchivePin.ALARM_PREFIX)));
-        if (hasUnarchivedEntries) {
+        if (generation <= confirmedGeneration && !waitUntilArchived(generation)) {
             throw new UserInputException(
                     "generation=" + generation
                             + " holds entries that no archive has; start an archive, or stop these operators to accept a hole in the history, and run 'lucerna upgrade retire'");
         }
         cluster.retireGeneration(generation);
+    }
+
+    /** Returns whether an archive has, or soon gets, all entries of the running operators that could shut down. */
+    private boolean waitUntilArchived(int generation) {
+        return Waits.pollUntil(
+                ARCHIVE_TIMEOUT,
+                () -> readReports(Node.listOperators(deployment, generation), StatusClient.COMMAND_TIMEOUT).stream()
+                        .noneMatch(Upgrade::isAwaitingArchive));
+    }
+
+    /** An earlier release has only the alarm. */
+    private static boolean isAwaitingArchive(OperatorReport report) {
+        return report.handoff().canShutDown()
+                && (report.handoff().hasUnarchivedEntries()
+                        || report.alarms().stream().anyMatch(alarm -> alarm.startsWith(ArchivePin.ALARM_PREFIX)));
     }
 
     /** Restarts the archives and gateways on this machine under another build, one at a time. */

@@ -62,6 +62,8 @@ public final class LogCopier implements Agent {
     private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
     private final EntryRun entries = new EntryRun();
     private volatile @Nullable LogSource source;
+    private long firstEntryPosition;
+    private int firstGeneration;
     private int lastGeneration;
     private long streamId;
     private long nextPosition;
@@ -165,6 +167,7 @@ public final class LogCopier implements Agent {
         List<LogRange> ranges = log.listRanges();
         long firstPosition = ranges.isEmpty() ? 0 : expiredPrefix.getOwedStart(ranges.getFirst());
         long continuousPosition = ranges.isEmpty() ? 0 : expiredPrefix.getOwedStart(ranges.getLast());
+        updateFirstGeneration(firstPosition > 1 ? firstPosition : 0);
         for (LogSource each : sources.values()) {
             each.maintainLink(network, nowNs);
             boolean hasOtherHistory =
@@ -172,7 +175,19 @@ public final class LogCopier implements Agent {
             each.sendReport(
                     each.verifiedPosition == 0 || hasOtherHistory ? 0 : merger.getArchivedPosition(),
                     firstPosition,
-                    continuousPosition);
+                    continuousPosition,
+                    log.getLastTimeMs(),
+                    firstGeneration);
+        }
+    }
+
+    private void updateFirstGeneration(long position) {
+        if (position != firstEntryPosition) {
+            firstEntryPosition = position;
+            try (var cursor = new LogCursor(log)) {
+                LogEntry first = cursor.readIntactEntry(position);
+                firstGeneration = first == null ? 0 : first.getGeneration();
+            }
         }
     }
 

@@ -78,11 +78,14 @@ final class LogSource implements OperatorLink.Handler {
                 .byteLimit(byteLimit));
     }
 
-    void sendReport(long archivedPosition, long firstPosition, long continuousPosition) {
+    void sendReport(
+            long archivedPosition, long firstPosition, long continuousPosition, long lastTimeMs, int firstGeneration) {
         sendMessage(writer.begin(reportEncoder)
                 .archivedPosition(archivedPosition)
                 .firstPosition(firstPosition)
-                .continuousPosition(continuousPosition));
+                .continuousPosition(continuousPosition)
+                .lastTimeMs(lastTimeMs)
+                .firstGeneration(firstGeneration));
     }
 
     private void sendMessage(MessageEncoderFlyweight encoder) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,14 +16,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Enables an operator's {@link ArchivePin} as soon as the exchange has an archive. A marker file records that, so that an
  * operator whose configuration lacks the archive also keeps its log after a restart while the archive is down. The
- * file also keeps the pin's coverage, or the declaration that the archives are lost.
+ * file holds the pin's coverage. Without a valid one, the pin requires the whole history.
  */
 public final class ArchiveExpectation {
-    /** It does not match {@link ArchivePin.Coverage#NONE}, whose numbers have 19 digits. */
-    private static final Pattern COVERAGE = Pattern.compile("([0-9]{1,18}) ([0-9]{1,18})");
+    /** The mode is omitted if it is {@link ArchiveMode#EXPECTED}. */
+    private static final Pattern COVERAGE = Pattern.compile("(?:(NONE|LOST) )?([0-9]{1,19}) ([0-9]{1,19})");
 
     private static final String FILE_NAME = "archive-expected";
-    private static final String DECLARED_LOST = "lost";
 
     private final ArchivePin pin;
     private final Path markerFile;
@@ -39,16 +39,14 @@ public final class ArchiveExpectation {
     public void updatePin() {
         try {
             if (savedText == null) {
-                savedText = formatCoverage(ArchivePin.Coverage.NONE);
+                savedText = formatCoverage(new ArchivePin().getCoverage());
                 loadPin();
-                savedText = formatPin();
             }
-            boolean isRecorded = isArchiveConfigured.getAsBoolean() || Files.exists(markerFile);
-            if (isRecorded) {
+            if (isArchiveConfigured.getAsBoolean()) {
                 pin.enablePin();
             }
-            String text = formatPin();
-            if (!text.equals(savedText) || (pin.isEnabled() && !isRecorded)) {
+            String text = formatCoverage(pin.getCoverage());
+            if (!text.equals(savedText)) {
                 DurableFiles.replaceFile(markerFile, text, DurableFiles.Access.PUBLIC);
                 savedText = text;
             }
@@ -69,19 +67,16 @@ public final class ArchiveExpectation {
     }
 
     private void loadPin() {
-        String text = readMarker(markerFile);
-        parseCoverage(text).ifPresent(pin::setCoverage);
-        if (text.equals(DECLARED_LOST)) {
-            pin.declareArchivesLost();
+        if (Files.exists(markerFile)) {
+            String text = readMarker(markerFile);
+            savedText = text;
+            parseCoverage(text).ifPresentOrElse(pin::setCoverage, pin::enablePin);
         }
     }
 
-    private String formatPin() {
-        return pin.isDeclaredLost() ? DECLARED_LOST : formatCoverage(pin.getCoverage());
-    }
-
     private static String formatCoverage(ArchivePin.Coverage coverage) {
-        return coverage.firstPosition() + " " + coverage.continuousPosition();
+        return (coverage.mode() == ArchiveMode.EXPECTED ? "" : coverage.mode() + " ") + coverage.firstPosition() + " "
+                + coverage.continuousPosition();
     }
 
     private static String readMarker(Path file) {
@@ -91,9 +86,15 @@ public final class ArchiveExpectation {
     /** An earlier release left the file empty. */
     private static Optional<ArchivePin.Coverage> parseCoverage(String text) {
         Matcher matcher = COVERAGE.matcher(text);
-        return matcher.matches()
-                ? Optional.of(
-                        new ArchivePin.Coverage(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))))
-                : Optional.empty();
+        try {
+            return matcher.matches()
+                    ? Optional.of(new ArchivePin.Coverage(
+                            matcher.group(1) == null ? ArchiveMode.EXPECTED : ArchiveMode.valueOf(matcher.group(1)),
+                            Long.parseLong(matcher.group(2)),
+                            Long.parseLong(matcher.group(3))))
+                    : Optional.empty();
+        } catch (NumberFormatException _) {
+            return Optional.empty();
+        }
     }
 }

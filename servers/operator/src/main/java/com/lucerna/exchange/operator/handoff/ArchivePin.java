@@ -1,14 +1,19 @@
 package com.lucerna.exchange.operator.handoff;
 
+import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The part of the log that no archive holds yet. Archives report input positions and the log is pruned by epoch, so
  * this keeps samples of both. The entry at the archived position stays too, because an archive compares it on resuming.
- * Only an archive that has every entry which an archive had before releases the pin. A lack of log space does not:
- * the operator refuses orders instead, until the administrator declares the archives lost.
+ *
+ * <p>An entry is released only by an archive that counts, or by the administrator's declaration that the archives are lost.
+ * An archive counts if it starts as early as the {@link Coverage} requires and has no hole after what is released. An
+ * operator that knows nothing requires the whole history, so every operator's {@link Status} is safe for every other.
+ * They exchange it, and the one that reaches furthest wins.
  */
 public final class ArchivePin {
     public static final String ALARM_PREFIX = "No archive has stored position=";
@@ -20,51 +25,91 @@ public final class ArchivePin {
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_SAMPLE_COUNT = 4096;
 
-    private record Sample(long epoch, long position, long logIndex, long timeNs) {}
+    /** The required first position while no archive has counted since a declaration, or in the exchange's life. */
+    private static final long ANY_POSITION = Long.MAX_VALUE;
+
+    /** At one position, the order is that of the changes which do not advance it. */
+    private static final Comparator<Status> STATUS_ORDER = Comparator.comparingLong(Status::getNextPosition)
+            .thenComparing(status -> status.coverage().mode() == ArchiveMode.LOST)
+            .thenComparing(status -> status.coverage().firstPosition() == ANY_POSITION)
+            .thenComparingLong(status -> -status.coverage().firstPosition());
+
+    private record Sample(long epoch, long position, long logTimeMs, long logIndex, long timeNs) {}
 
     /**
-     * What the archives that released the pin have had, in positions.
+     * What an archive must hold to count. It changes about once in an epoch, and is saved.
      *
-     * @param firstPosition the lowest first position
-     * @param continuousPosition an archive counts if it has no hole from this position on
+     * @param firstPosition it must start at or before this position
+     * @param continuousPosition it must have no hole from this position on
      */
-    public record Coverage(long firstPosition, long continuousPosition) {
-        public static final Coverage NONE = new Coverage(Long.MAX_VALUE, Long.MAX_VALUE);
+    public record Coverage(ArchiveMode mode, long firstPosition, long continuousPosition) {
+        public Coverage(long firstPosition, long continuousPosition) {
+            this(ArchiveMode.EXPECTED, firstPosition, continuousPosition);
+        }
     }
 
-    /** The samples at or after the archived position, the oldest first. */
+    /**
+     * What an operator knows of the archives. After a rollback, other entries have the archived positions, and later times.
+     *
+     * @param archivedTimeMs a log time that no archived entry exceeds
+     */
+    public record Status(Coverage coverage, long archivedPosition, long archivedTimeMs) {
+        /** Returns the first position that an archive still owes. */
+        long getNextPosition() {
+            return Math.max(coverage.continuousPosition(), archivedPosition + 1);
+        }
+    }
+
+    /**
+     * What one archive holds.
+     *
+     * @param timeMs the log time of its last entry
+     * @param continuousPosition the first position after its last hole
+     * @param isOlderThanSource whether it starts before the cluster from which this one takes over
+     */
+    public record Report(
+            long position, long timeMs, long firstPosition, long continuousPosition, boolean isOlderThanSource) {}
+
+    /** Of an operator that knows nothing. */
+    private static final Coverage WHOLE_HISTORY = new Coverage(1, 1);
+
+    /** The samples that are not released, the oldest first. */
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
     private volatile boolean isEnabled;
-    private volatile Coverage coverage = Coverage.NONE;
-    private volatile boolean isDeclaredLost;
-    private boolean hasInheritedCoverage;
-    private boolean hasIncompleteArchive;
+
+    /** Its mode is never {@link ArchiveMode#NONE}, which {@link #isEnabled} stands for. */
+    private volatile Coverage coverage = WHOLE_HISTORY;
+
+    private String rejectionReason = "";
+    private long recordedBaseIndex;
     private long releasedIndex;
     private long neededEpoch;
     private long archivedPosition;
-    private long reportedFirstPosition;
-    private long reportedContinuousPosition;
+    private long archivedTimeMs;
 
     /** Any thread may call it. */
     public void enablePin() {
         isEnabled = true;
     }
 
-    /** Any thread may call it. */
-    boolean isEnabled() {
-        return isEnabled;
+    private boolean isDeclaredLost() {
+        return coverage.mode() == ArchiveMode.LOST;
     }
 
-    /** Notes the last committed position, the epoch in progress after it, and a log index that is not after it. */
-    void sampleState(long epoch, long position, long logIndex, long nowNs) {
+    private boolean isWaiting() {
+        return isEnabled && !isDeclaredLost();
+    }
+
+    /** Notes the last committed position, its log time, the epoch in progress after it, and a log index that is not after it. */
+    void sampleState(long epoch, long position, long logTimeMs, long logIndex, long nowNs) {
         Sample last = samples.peekLast();
         if (isEnabled
                 && (last == null || (position > last.position() && nowNs - last.timeNs() >= SAMPLE_INTERVAL_NS))) {
             if (samples.size() == MAX_SAMPLE_COUNT) {
                 dropAlternateSamples();
             }
-            samples.addLast(new Sample(epoch, position, logIndex, nowNs));
+            samples.addLast(new Sample(epoch, position, logTimeMs, logIndex, nowNs));
         }
     }
 
@@ -72,29 +117,42 @@ public final class ArchivePin {
      * Notes the entry before the end of a loaded snapshot. An exhausted log may have no entry after that end, and then no
      * report would release a later sample.
      */
-    void sampleSnapshot(long endedEpoch, long endPosition, long endIndex, long nowNs) {
+    void sampleSnapshot(long endedEpoch, long endPosition, long endTimeMs, long endIndex, long nowNs) {
         Sample last = samples.peekLast();
         if (isEnabled
                 && samples.size() < MAX_SAMPLE_COUNT
                 && endIndex - 1 > releasedIndex
                 && (last == null || last.position() < endPosition - 1)) {
-            samples.addLast(new Sample(endedEpoch, endPosition - 1, endIndex - 1, nowNs));
+            samples.addLast(new Sample(endedEpoch, endPosition - 1, endTimeMs, endIndex - 1, nowNs));
         }
+    }
+
+    /** Forgets the entries from {@code firstRemovedIndex} on, which the log has replaced. */
+    public void recordTruncation(long firstRemovedIndex) {
+        samples.removeIf(sample -> sample.logIndex() >= firstRemovedIndex);
+        releasedIndex = Math.min(releasedIndex, firstRemovedIndex - 1);
     }
 
     /** Returns whether the archives still need entries of {@code epoch} or earlier. */
     boolean isPinning(long epoch) {
-        return isEnabled && !isDeclaredLost && neededEpoch <= epoch;
+        return isWaiting() && neededEpoch <= epoch;
     }
 
     /** Returns whether the archives may lack an entry up to {@code position}. */
     public boolean isUnarchived(long position) {
-        return isEnabled && !isDeclaredLost && archivedPosition < position;
+        Sample first = samples.peekFirst();
+        return isWaiting()
+                && (archivedPosition < position
+                        || (first != null && first.position() <= position && !isArchived(first)));
+    }
+
+    private boolean isArchived(Sample sample) {
+        return sample.position() <= archivedPosition && sample.logTimeMs() <= archivedTimeMs;
     }
 
     /** Returns the highest log index that may be pruned. */
     public long getPrunableIndex() {
-        return isEnabled && !isDeclaredLost ? releasedIndex : Long.MAX_VALUE;
+        return isWaiting() ? releasedIndex : Long.MAX_VALUE;
     }
 
     private void dropAlternateSamples() {
@@ -106,140 +164,161 @@ public final class ArchivePin {
 
     /** Any thread may call it. */
     Coverage getCoverage() {
-        return coverage;
+        Coverage known = coverage;
+        return isEnabled ? known : new Coverage(ArchiveMode.NONE, known.firstPosition(), known.continuousPosition());
     }
 
-    /** Call it before the agents start. */
-    void setCoverage(Coverage saved) {
-        coverage = saved;
-    }
-
-    /** Takes the coverage of the source cluster, once. It overrides the reports so far, which had nothing to match. */
-    void inheritCoverage(long firstPosition, long continuousPosition) {
-        if (firstPosition > 0 && !hasInheritedCoverage && !isDeclaredLost) {
-            hasInheritedCoverage = true;
+    void setCoverage(Coverage next) {
+        if (next.mode() == ArchiveMode.NONE) {
+            coverage = new Coverage(next.firstPosition(), next.continuousPosition());
+        } else {
+            coverage = next;
             isEnabled = true;
-            coverage = new Coverage(firstPosition, continuousPosition);
-            archivedPosition = 0;
-            neededEpoch = 0;
-            releasedIndex = 0;
         }
     }
 
-    /** Releases the pin until an archive has caught up with this log. Any archive then counts. */
+    public Status getStatus() {
+        return new Status(getCoverage(), archivedPosition, archivedTimeMs);
+    }
+
+    /** Records that the active cluster runs, and so prunes, with this pin as it is. */
+    void recordOperation() {
+        if (!isEnabled) {
+            acceptFirstArchive();
+        }
+    }
+
+    /** Records that the exchange has had no archive, so that its first one may start anywhere. */
+    void acceptFirstArchive() {
+        if (coverage.equals(WHOLE_HISTORY)) {
+            coverage = new Coverage(ANY_POSITION, 1);
+        }
+    }
+
+    /** Releases the pin, here and on every operator that learns of it, until any archive has caught up. */
     public void declareArchivesLost() {
-        isDeclaredLost = true;
-        isEnabled = true;
-        coverage = Coverage.NONE;
-        hasIncompleteArchive = false;
-        samples.clear();
+        long nextPosition = samples.isEmpty() ? 0 : samples.getLast().position() + 1;
+        setCoverage(new Coverage(
+                ArchiveMode.LOST,
+                ANY_POSITION,
+                Math.max(nextPosition, getStatus().getNextPosition())));
+        rejectionReason = "";
     }
 
-    /** Any thread may call it. */
-    boolean isDeclaredLost() {
-        return isDeclaredLost;
-    }
-
-    /** Records that the log starts after {@code baseIndex}. */
+    /** Records that the log starts after {@code baseIndex}. An archive that is behind it has yet to record its hole. */
     void recordBaseIndex(long baseIndex) {
-        while (isDeclaredLost && !samples.isEmpty() && samples.getFirst().logIndex() <= baseIndex && baseIndex > 0) {
+        while (isDeclaredLost() && baseIndex > recordedBaseIndex && !samples.isEmpty()) {
+            advanceContinuousPosition(samples.getFirst().position() + 1);
+            if (samples.getFirst().logIndex() > baseIndex) {
+                break;
+            }
             samples.removeFirst();
         }
+        recordedBaseIndex = baseIndex;
     }
 
-    /** An archive of an earlier release reports 0 for {@code firstPosition} and {@code continuousPosition}. */
-    void recordReport(long position, long firstPosition, long continuousPosition) {
-        if (isDeclaredLost) {
-            // An archive that is still behind this log has yet to record its hole.
-            if (position == 0
-                    || samples.isEmpty()
-                    || position < samples.getFirst().position()) {
-                return;
-            }
-            isDeclaredLost = false;
-        }
-        Coverage known = coverage;
-        if (position > 0 && firstPosition > 0) {
-            if (firstPosition > known.firstPosition()
-                    || continuousPosition > Math.max(known.continuousPosition(), archivedPosition + 1)) {
-                hasIncompleteArchive = true;
-                return;
-            }
-            if (known.equals(Coverage.NONE)) {
-                coverage = new Coverage(firstPosition, position + 1);
-            } else if (position + 1 >= known.continuousPosition()) {
-                // An archive that is further behind may get a hole, so it must not displace the one that counts.
-                // Neither must one with a hole in what the other holds.
-                coverage = new Coverage(
-                        continuousPosition <= known.firstPosition() ? firstPosition : known.firstPosition(),
-                        Math.max(known.continuousPosition(), continuousPosition));
-            }
-            hasIncompleteArchive = false;
-        }
-        advancePosition(position, firstPosition, continuousPosition);
-    }
-
-    /** Takes the report that a peer counted last. It counts here only if the archive's own would, since a peer may have lost its coverage. */
-    public void recordPeerReport(long position, long firstPosition, long continuousPosition) {
-        if (position > archivedPosition && !isDeclaredLost) {
-            recordReport(position, firstPosition, continuousPosition);
-        }
-    }
-
-    /** Returns the first position in the report of the archived position, or 0 if that named none. */
-    public long getReportedFirstPosition() {
-        return reportedFirstPosition;
-    }
-
-    public long getReportedContinuousPosition() {
-        return reportedContinuousPosition;
-    }
-
-    public long getArchivedPosition() {
-        return archivedPosition;
-    }
-
-    public void recordArchivedPosition(long position) {
-        advancePosition(position, 0, 0);
-    }
-
-    private void advancePosition(long position, long firstPosition, long continuousPosition) {
-        if (position > archivedPosition) {
-            reportedFirstPosition = firstPosition;
-            reportedContinuousPosition = continuousPosition;
-        }
+    public void recordReport(Report report) {
         isEnabled = true;
+        Coverage known = coverage;
+        long nextPosition = getStatus().getNextPosition();
+        boolean isCurrent = report.position() + 1 >= known.continuousPosition();
+        if (report.position() == 0 || (isDeclaredLost() && !isCurrent)) {
+            return;
+        }
+        boolean isFirst = known.firstPosition() == ANY_POSITION
+                || (known.equals(WHOLE_HISTORY)
+                        && (report.firstPosition() == 1 || report.isOlderThanSource())
+                        && report.continuousPosition() <= Math.max(nextPosition, report.firstPosition()));
+        if (isFirst) {
+            // The position advances, so that the new coverage wins over the peers'.
+            coverage = new Coverage(report.firstPosition(), Math.max(nextPosition, report.position()) + 1);
+        } else if (report.firstPosition() > known.firstPosition() || report.continuousPosition() > nextPosition) {
+            rejectionReason = known.equals(WHOLE_HISTORY)
+                    ? " The running archives lack a part of the history, and no operator knows whether another one has it, so they do not count."
+                    : " The running archives lack entries that another one had, so they do not count.";
+            return;
+        } else if (isCurrent) {
+            // An archive that is further behind may get a hole, so it must not displace the one that counts.
+            // Neither must one with a hole in what the other holds.
+            coverage = new Coverage(
+                    report.continuousPosition() <= known.firstPosition()
+                            ? report.firstPosition()
+                            : known.firstPosition(),
+                    Math.max(known.continuousPosition(), report.continuousPosition()));
+        }
+        rejectionReason = "";
+        advancePosition(report.position(), report.timeMs());
+    }
+
+    /**
+     * Takes the position of an archive of an earlier release, which does not tell what it lacks. It counts only where any
+     * archive does, and on a standby, since the source cluster prunes for it too.
+     */
+    void recordUncheckedReport(long position, long logTimeMs, boolean isStandby) {
+        isEnabled = true;
+        if (position == 0 || (isDeclaredLost() && position + 1 < coverage.continuousPosition())) {
+            return;
+        }
+        if (isDeclaredLost()) {
+            coverage = new Coverage(ANY_POSITION, Math.max(coverage.continuousPosition(), position) + 1);
+        }
+        if (isStandby || coverage.firstPosition() == ANY_POSITION) {
+            advancePosition(position, logTimeMs);
+        } else {
+            rejectionReason = " An archive of an earlier release does not count; restart it from this one.";
+        }
+    }
+
+    /** Takes the status of an operator of this cluster or of the source cluster. One of an earlier release has no mode. */
+    public void recordPeerStatus(Status peer) {
+        Coverage other = peer.coverage();
+        if (other.mode() == ArchiveMode.NULL_VAL || other.mode() == ArchiveMode.SBE_UNKNOWN) {
+            return;
+        }
+        if (other.mode() != ArchiveMode.NONE) {
+            isEnabled = true;
+        }
+        Coverage winner = STATUS_ORDER.compare(peer, getStatus()) > 0 ? other : getCoverage();
+        setCoverage(new Coverage(
+                winner.mode(),
+                winner.firstPosition(),
+                Math.max(coverage.continuousPosition(), other.continuousPosition())));
+        advancePosition(peer.archivedPosition(), peer.archivedTimeMs());
+    }
+
+    private void advancePosition(long position, long timeMs) {
         long previousEpoch = neededEpoch;
         archivedPosition = Math.max(archivedPosition, position);
-        while (!samples.isEmpty() && samples.getFirst().position() < position) {
+        archivedTimeMs = Math.max(archivedTimeMs, timeMs);
+        while (!samples.isEmpty()
+                && samples.getFirst().position() < archivedPosition
+                && isArchived(samples.getFirst())) {
             Sample released = samples.removeFirst();
             neededEpoch = released.epoch();
             releasedIndex = released.logIndex();
         }
         // Once in an epoch, since each change is saved. A later hole in what may be pruned now is no reason to wait.
-        if (neededEpoch > previousEpoch && !coverage.equals(Coverage.NONE)) {
-            coverage = new Coverage(coverage.firstPosition(), Math.max(coverage.continuousPosition(), position + 1));
+        if (neededEpoch > previousEpoch && !coverage.equals(WHOLE_HISTORY)) {
+            advanceContinuousPosition(archivedPosition + 1);
         }
     }
 
+    private void advanceContinuousPosition(long position) {
+        Coverage known = coverage;
+        coverage = new Coverage(known.mode(), known.firstPosition(), Math.max(known.continuousPosition(), position));
+    }
+
     public Optional<String> findAlarm(long nowNs) {
-        if (isDeclaredLost) {
+        if (isDeclaredLost()) {
             return Optional.empty();
         }
-        for (Sample sample : samples) {
-            if (sample.position() > archivedPosition) {
-                long delayNs = nowNs - sample.timeNs();
-                return delayNs < ALARM_DELAY_NS
-                        ? Optional.empty()
-                        : Optional.of(ALARM_PREFIX + sample.position() + " after delayS="
-                                + TimeUnit.NANOSECONDS.toSeconds(delayNs)
-                                + "; the log is kept, and orders are refused once it is full. Start the archive, or accept a hole in the history with '"
-                                + DECLARATION_COMMAND + "'."
-                                + (hasIncompleteArchive
-                                        ? " The running archives lack entries that another one had, so they do not count."
-                                        : ""));
-            }
-        }
-        return Optional.empty();
+        return samples.stream()
+                .filter(sample -> !isArchived(sample))
+                .findFirst()
+                .filter(sample -> nowNs - sample.timeNs() >= ALARM_DELAY_NS)
+                .map(sample -> ALARM_PREFIX + sample.position() + " after delayS="
+                        + TimeUnit.NANOSECONDS.toSeconds(nowNs - sample.timeNs())
+                        + "; the log is kept, and orders are refused once it is full. Start the archive, or accept a hole in the history with '"
+                        + DECLARATION_COMMAND + "'." + rejectionReason);
     }
 }

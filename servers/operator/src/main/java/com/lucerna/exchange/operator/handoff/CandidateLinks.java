@@ -61,6 +61,7 @@ public final class CandidateLinks extends FrameListener {
     private final GatewayReach gateways;
     private final NanoClock clock;
     private final long timeoutNs;
+    private final int sourceGeneration;
     private final List<Candidate> candidates = new ArrayList<>();
     private final FrameWriter writer = new FrameWriter();
     private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder();
@@ -80,6 +81,7 @@ public final class CandidateLinks extends FrameListener {
         this.executionProgress = replica.getProgress();
         this.gateways = gateways;
         this.clock = clock;
+        sourceGeneration = spec.cluster().sourceGeneration();
         timeoutNs = 3 * TimeUnit.MILLISECONDS.toNanos(spec.getLinkTimeoutMs());
     }
 
@@ -88,10 +90,22 @@ public final class CandidateLinks extends FrameListener {
         ClusterState state = replica.getSubmittedState();
         if (replica.getBaseEpoch() != sampledBaseEpoch) {
             sampledBaseEpoch = replica.getBaseEpoch();
-            archivePin.sampleSnapshot(sampledBaseEpoch, replica.getBasePosition(), replica.getBaseIndex(), nowNs);
+            archivePin.sampleSnapshot(
+                    sampledBaseEpoch,
+                    replica.getBasePosition(),
+                    replica.getEpochMeter().getStartTimeMs(),
+                    replica.getBaseIndex(),
+                    nowNs);
         }
-        archivePin.sampleState(state.getEpoch(), state.getPosition(), executionProgress.getVerifiedIndex(), nowNs);
-        archivePin.recordBaseIndex(log.getBaseIndex());
+        if (isRecovered && replica.isLoaded() && replica.getControlEntries().isActivated()) {
+            archivePin.recordOperation();
+        }
+        archivePin.sampleState(
+                state.getEpoch(), state.getPosition(), state.getTimeMs(), executionProgress.getVerifiedIndex(), nowNs);
+        if (isRecovered) {
+            // An operator that has not heard its peers must not extend a declaration that has ended.
+            archivePin.recordBaseIndex(log.getBaseIndex());
+        }
         int workCount = 0;
         for (int i = 0; i < candidates.size(); i++) {
             Candidate candidate = candidates.get(i);
@@ -101,12 +115,13 @@ public final class CandidateLinks extends FrameListener {
             boolean isUrgent = candidate.progress.isReady && candidate.progress.announcementId != 0;
             if (nowNs - candidate.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {
                 candidate.lastStatusNs = nowNs;
-                ArchivePin.Coverage coverage = archivePin.getCoverage();
-                boolean hasCoverage = !coverage.equals(ArchivePin.Coverage.NONE);
+                ArchivePin.Status archives = archivePin.getStatus();
                 writer.begin(statusEncoder)
-                        .archiveFirstPosition(hasCoverage ? coverage.firstPosition() : 0)
-                        .archiveContinuousPosition(hasCoverage ? coverage.continuousPosition() : 0)
-                        .archivedPosition(archivePin.getArchivedPosition())
+                        .archiveMode(archives.coverage().mode())
+                        .archiveFirstPosition(archives.coverage().firstPosition())
+                        .archiveContinuousPosition(archives.coverage().continuousPosition())
+                        .archivedPosition(archives.archivedPosition())
+                        .archivedTimeMs(archives.archivedTimeMs())
                         .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
                         .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
                         .isLeader(FrameWriter.toFlag(isLeader))
@@ -204,13 +219,27 @@ public final class CandidateLinks extends FrameListener {
             throw frame.createUnexpectedError();
         }
         switch (frame.getTemplateId()) {
-            case ArchiveReportDecoder.TEMPLATE_ID -> {
-                ArchiveReportDecoder report = frame.decode(archiveReportDecoder);
-                archivePin.recordReport(report.archivedPosition(), report.firstPosition(), report.continuousPosition());
-            }
+            case ArchiveReportDecoder.TEMPLATE_ID -> applyArchiveReport(frame.decode(archiveReportDecoder));
             case CandidateReportDecoder.TEMPLATE_ID -> applyReport(candidate.progress, frame.decode(reportDecoder));
             case ExportRequestDecoder.TEMPLATE_ID -> updateExport(candidate, frame.decode(requestDecoder));
             default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    private void applyArchiveReport(ArchiveReportDecoder report) {
+        if (report.firstPosition() > 0) {
+            archivePin.recordReport(new ArchivePin.Report(
+                    report.archivedPosition(),
+                    report.lastTimeMs(),
+                    report.firstPosition(),
+                    report.continuousPosition(),
+                    report.firstGeneration() > 0 && report.firstGeneration() < sourceGeneration));
+        } else {
+            ClusterState state = replica.getSubmittedState();
+            archivePin.recordUncheckedReport(
+                    Math.min(report.archivedPosition(), state.getPosition()),
+                    state.getTimeMs(),
+                    replica.isLoaded() && !replica.getControlEntries().isActivated());
         }
     }
 

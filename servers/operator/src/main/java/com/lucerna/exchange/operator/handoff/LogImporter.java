@@ -39,6 +39,8 @@ public final class LogImporter implements OperatorLink.Handler {
     /** A shorter backlog is left to the single stream, which reacts sooner to a stalled source. */
     private static final long MIN_BACKLOG_MS = 1000;
 
+    private static final int FIRST_ARCHIVE_SCHEMA_VERSION = 2;
+
     private static final class Source {
         final OperatorLink connection;
         final ImportStream stream;
@@ -380,13 +382,7 @@ public final class LogImporter implements OperatorLink.Handler {
                 }
                 sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
                 health.recordSourcePosition(getHighestSourcePosition(), clock.nanoTime());
-                if (replica.isLoaded() && !controlEntries.isActivated()) {
-                    archivePin.inheritCoverage(status.archiveFirstPosition(), status.archiveContinuousPosition());
-                    // An archive may learn of this cluster only from its announcement.
-                    if (status.archivedPosition() > 0) {
-                        archivePin.recordArchivedPosition(status.archivedPosition());
-                    }
-                }
+                applyArchiveStatus(status);
                 if (status.noticeIndex() > 0) {
                     commitReceiver.relayCommitNotice(status.noticeTerm(), status.noticeIndex());
                 }
@@ -399,6 +395,19 @@ public final class LogImporter implements OperatorLink.Handler {
             }
             default -> throw frame.createUnexpectedError();
         }
+    }
+
+    /** An archive may learn of this cluster only from its announcement. */
+    private void applyArchiveStatus(SourceStatusDecoder status) {
+        if (status.actingVersion() < FIRST_ARCHIVE_SCHEMA_VERSION) {
+            // The first release serves no archive.
+            archivePin.acceptFirstArchive();
+        }
+        archivePin.recordPeerStatus(new ArchivePin.Status(
+                new ArchivePin.Coverage(
+                        status.archiveMode(), status.archiveFirstPosition(), status.archiveContinuousPosition()),
+                status.archivedPosition(),
+                status.archivedTimeMs()));
     }
 
     @Override

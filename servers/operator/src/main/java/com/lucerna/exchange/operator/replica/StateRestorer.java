@@ -28,11 +28,12 @@ import org.slf4j.LoggerFactory;
 public final class StateRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(StateRestorer.class);
 
-    /** Without a leader, no log catches up. */
+    /** Bounds the wait for entries that no leader can send. */
     private static final long LEADER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final OperatorSpec spec;
     private final LongPredicate isPositionUnarchived;
+    private final PeerLogs peerLogs;
     private final RaftNode raft;
     private final RaftLog log;
     private final Replica replica;
@@ -72,6 +73,7 @@ public final class StateRestorer {
             LongPredicate isPositionUnarchived) {
         this.isPositionUnarchived = isPositionUnarchived;
         this.spec = spec;
+        peerLogs = new PeerLogs(spec);
         this.raft = raft;
         this.log = log;
         this.replica = replica;
@@ -145,7 +147,9 @@ public final class StateRestorer {
      */
     private boolean mustAwaitLog(RestoredEpoch restored, long nowNs) {
         LogAddress address = restored.address();
-        if (!isAwaitingLog || (raft.hasLiveLeader() && raft.getRole() != RaftRole.LEADER)) {
+        boolean canLogArrive = raft.getRole() != RaftRole.LEADER
+                && (raft.hasLiveLeader() || !peerLogs.isBeyondMajority(address.index(), nowNs));
+        if (!isAwaitingLog || canLogArrive) {
             logWaitDeadlineNs = nowNs + LEADER_TIMEOUT_NS;
         }
         isAwaitingLog = address.generation() == spec.getGeneration()
@@ -161,6 +165,10 @@ public final class StateRestorer {
     /** The source cluster keeps what a standby has imported. */
     private boolean isNeededByArchive(ClusterState state) {
         return state.getGeneration() >= spec.getGeneration() && isPositionUnarchived.test(state.getPosition());
+    }
+
+    public PeerLogs getPeerLogs() {
+        return peerLogs;
     }
 
     /** Returns whether a loaded snapshot waits because it would replace entries that no archive has. */

@@ -1,11 +1,13 @@
 package com.lucerna.exchange.operator.handoff;
 
+import static com.lucerna.exchange.operator.handoff.ArchivePinTest.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveCoverageTest {
     private final ArchivePin pin = new ArchivePin();
@@ -13,11 +15,11 @@ class ArchiveCoverageTest {
     @ParameterizedTest(name = "firstPosition={0} continuousPosition={1}")
     @CsvSource({"80, 80", "1, 80"})
     void ignoresAPeerThatCountsAnIncompleteArchive(long firstPosition, long continuousPosition) {
-        pin.recordReport(20, 1, 1);
+        pin.recordReport(createReport(20, 1, 1));
         var emptyPeer = new ArchivePin();
-        emptyPeer.recordReport(100, firstPosition, continuousPosition);
+        emptyPeer.recordReport(createReport(100, firstPosition, continuousPosition));
         var intactPeer = new ArchivePin();
-        intactPeer.recordReport(100, 1, 1);
+        intactPeer.recordReport(createReport(100, 1, 1));
 
         receiveStatus(emptyPeer);
         assertThat(pin.isUnarchived(21)).isTrue();
@@ -26,7 +28,6 @@ class ArchiveCoverageTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "found-pin-01", message = "whether an empty operator keeps the log")
     void emptyOperatorLearnsTheCoverageOfARestartedPeer() {
         var restartedPeer = new ArchivePin();
         restartedPeer.setCoverage(new ArchivePin.Coverage(1, 21));
@@ -34,7 +35,7 @@ class ArchiveCoverageTest {
         pin.enablePin();
 
         receiveStatus(restartedPeer);
-        pin.recordReport(100, 1, 80);
+        pin.recordReport(createReport(100, 1, 80));
 
         assertThat(pin.isUnarchived(21))
                 .as("whether an empty operator keeps the log")
@@ -42,16 +43,76 @@ class ArchiveCoverageTest {
     }
 
     private void receiveStatus(ArchivePin peer) {
-        pin.recordPeerReport(
-                peer.getArchivedPosition(), peer.getReportedFirstPosition(), peer.getReportedContinuousPosition());
+        pin.recordPeerStatus(peer.getStatus());
+    }
+
+    @Test
+    void operatorThatMissedTheHolesOfBothArchivesLearnsFromAPeer() {
+        pin.recordReport(createReport(20, 1, 1));
+        var peer = new ArchivePin();
+        peer.recordReport(createReport(60, 1, 1));
+        peer.recordReport(createReport(100, 1, 51));
+        peer.recordReport(createReport(120, 1, 91));
+
+        receiveStatus(peer);
+        pin.recordReport(createReport(130, 1, 91));
+
+        assertThat(pin.isUnarchived(130)).isFalse();
+    }
+
+    @Test
+    void declarationReachesAPeerAndSoDoesItsEnd() {
+        pin.recordReport(createReport(20, 1, 1));
+        var peer = new ArchivePin();
+        peer.recordPeerStatus(pin.getStatus());
+        peer.declareArchivesLost();
+
+        peer.recordPeerStatus(pin.getStatus());
+        assertThat(peer.isUnarchived(100))
+                .as("after the lost archive's position")
+                .isFalse();
+        receiveStatus(peer);
+        assertThat(pin.isUnarchived(100)).as("after a peer's declaration").isFalse();
+
+        peer.recordReport(createReport(90, 80, 80));
+        peer.recordPeerStatus(pin.getStatus());
+        receiveStatus(peer);
+        assertThat(List.of(pin, peer)).allMatch(each -> each.isUnarchived(100) && !each.isUnarchived(90));
+    }
+
+    @Test
+    void archiveOfAnEarlierReleaseCountsOnlyOnAStandbyOrAfterADeclaration() {
+        pin.enablePin();
+        pin.sampleState(3, 30, 0, 30, 0);
+        pin.recordUncheckedReport(20, 0, true);
+        pin.recordUncheckedReport(30, 0, false);
+
+        assertThat(pin.isUnarchived(20)).isFalse();
+        assertThat(pin.findAlarm(Long.MAX_VALUE).orElseThrow()).contains("position=30", "earlier release");
+        pin.declareArchivesLost();
+        pin.recordUncheckedReport(40, 0, false);
+        assertThat(pin.isUnarchived(40)).isFalse();
+        assertThat(pin.isUnarchived(41)).isTrue();
+    }
+
+    /** An upgrade from the first release adds the first archive, which starts at a checkpoint. */
+    @ParameterizedTest(name = "isOlderThanSource={0}")
+    @ValueSource(booleans = {false, true})
+    void afterAnEarlierReleaseALateArchiveCountsOnlyIfItIsOlderThanThatCluster(boolean isOlderThanSource) {
+        pin.recordUncheckedReport(90, 0, true);
+
+        pin.recordReport(new ArchivePin.Report(100, 0, 80, 80, isOlderThanSource));
+
+        assertThat(pin.isUnarchived(100)).isEqualTo(!isOlderThanSource);
     }
 
     @Test
     void archiveThatReturnsWithAHoleDoesNotDisplaceItsReplacement() {
-        pin.recordReport(450, 189, 189);
+        pin.declareArchivesLost();
+        pin.recordReport(createReport(450, 189, 189));
 
-        pin.recordReport(460, 1, 446);
-        pin.recordReport(500, 189, 189);
+        pin.recordReport(createReport(460, 1, 446));
+        pin.recordReport(createReport(500, 189, 189));
 
         assertThat(pin.isUnarchived(500)).isFalse();
     }

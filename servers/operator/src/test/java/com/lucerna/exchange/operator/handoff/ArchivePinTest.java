@@ -2,7 +2,8 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,9 +19,13 @@ class ArchivePinTest {
 
     private final ArchivePin pin = new ArchivePin();
 
+    static ArchivePin.Report createReport(long position, long firstPosition, long continuousPosition) {
+        return new ArchivePin.Report(position, 0, firstPosition, continuousPosition, false);
+    }
+
     @Test
     void pinsNothingWithoutAnArchive() {
-        pin.sampleState(2, 8, 8, 0);
+        pin.sampleState(2, 8, 0, 8, 0);
         assertThat(pin.isPinning(1)).isFalse();
         assertThat(pin.findAlarm(100 * SECOND_NS)).isEmpty();
     }
@@ -38,7 +43,7 @@ class ArchivePinTest {
 
     @Test
     void pinsAfterARestartForAnArchiveThatOnlyReported(@TempDir Path directory) {
-        pin.recordArchivedPosition(8);
+        pin.recordReport(createReport(8, 1, 1));
         new ArchiveExpectation(pin, directory, () -> false).updatePin();
         var restartedPin = new ArchivePin();
         new ArchiveExpectation(restartedPin, directory, () -> false).updatePin();
@@ -49,15 +54,15 @@ class ArchivePinTest {
     void keepsTheArchivedEntryAndAllLaterOnes() {
         pin.enablePin();
         for (long position = 1; position <= 20_000; position++) {
-            pin.sampleState(1 + position / 10, position, position, position * SECOND_NS);
+            pin.sampleState(1 + position / 10, position, 0, position, position * SECOND_NS);
             assertThat(pin.isPinning(1)).isTrue();
         }
-        pin.recordArchivedPosition(19_990);
+        pin.recordReport(createReport(19_990, 1, 1));
         assertThat(pin.isPinning(1998)).isFalse();
         assertThat(pin.isPinning(1999))
                 .as("the epoch that ends at the archived position")
                 .isTrue();
-        pin.recordArchivedPosition(19_991);
+        pin.recordReport(createReport(19_991, 1, 1));
         assertThat(pin.isPinning(1999)).isFalse();
     }
 
@@ -67,23 +72,23 @@ class ArchivePinTest {
             long firstPosition, long continuousPosition, @TempDir Path directory) {
         var expectation = new ArchiveExpectation(pin, directory, () -> true);
         expectation.updatePin();
-        pin.recordReport(20, 1, 1);
+        pin.recordReport(createReport(20, 1, 1));
         expectation.updatePin();
         var restartedPin = new ArchivePin();
         new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
 
         for (ArchivePin each : List.of(pin, restartedPin)) {
             LongStream.rangeClosed(20, 100)
-                    .forEach(position -> each.sampleState(position / 10, position, position, position * SECOND_NS));
-            each.recordReport(100, firstPosition, continuousPosition);
+                    .forEach(position -> each.sampleState(position / 10, position, 0, position, position * SECOND_NS));
+            each.recordReport(createReport(100, firstPosition, continuousPosition));
             assertThat(each.isPinning(2)).isTrue();
             assertThat(each.findAlarm(100 * SECOND_NS).orElseThrow()).contains("do not count");
         }
-        pin.recordReport(100, 1, 1);
+        pin.recordReport(createReport(100, 1, 1));
         assertThat(pin.isPinning(8)).isFalse();
         restartedPin.declareArchivesLost();
-        restartedPin.sampleState(9, 99, 99, 101 * SECOND_NS);
-        restartedPin.recordReport(100, firstPosition, continuousPosition);
+        restartedPin.sampleState(9, 99, 0, 99, 101 * SECOND_NS);
+        restartedPin.recordReport(createReport(100, firstPosition, continuousPosition));
         assertThat(restartedPin.isPinning(8)).isFalse();
     }
 
@@ -91,14 +96,14 @@ class ArchivePinTest {
     void holeInReleasedEntriesDoesNotMatterAfterARestart(@TempDir Path directory) {
         var expectation = new ArchiveExpectation(pin, directory, () -> true);
         expectation.updatePin();
-        pin.sampleState(5, 50, 50, 0);
-        pin.recordReport(60, 1, 1);
+        pin.sampleState(5, 50, 0, 50, 0);
+        pin.recordReport(createReport(60, 1, 1));
         expectation.updatePin();
         var restartedPin = new ArchivePin();
         new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
 
-        restartedPin.sampleState(9, 90, 90, 0);
-        restartedPin.recordReport(100, 1, 30);
+        restartedPin.sampleState(9, 90, 0, 90, 0);
+        restartedPin.recordReport(createReport(100, 1, 30));
 
         assertThat(restartedPin.isPinning(8)).isFalse();
     }
@@ -107,20 +112,20 @@ class ArchivePinTest {
     void declarationOutlivesARestartAndEndsWhenAnArchiveIsCurrent(@TempDir Path directory) {
         var expectation = new ArchiveExpectation(pin, directory, () -> true);
         expectation.updatePin();
-        pin.recordReport(20, 1, 1);
+        pin.recordReport(createReport(20, 1, 1));
         pin.declareArchivesLost();
         expectation.updatePin();
         var restartedPin = new ArchivePin();
         new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
-        restartedPin.sampleState(2, 20, 20, 0);
-        restartedPin.sampleState(9, 90, 90, SECOND_NS);
+        restartedPin.sampleState(2, 20, 0, 20, 0);
+        restartedPin.sampleState(9, 90, 0, 90, SECOND_NS);
         restartedPin.recordBaseIndex(80);
 
         // The archive returns at its old position, and then skips the pruned entries.
-        restartedPin.recordReport(20, 1, 1);
+        restartedPin.recordReport(createReport(20, 1, 1));
         assertThat(restartedPin.getPrunableIndex()).isEqualTo(Long.MAX_VALUE);
         assertThat(restartedPin.findAlarm(100 * SECOND_NS)).isEmpty();
-        restartedPin.recordReport(100, 1, 81);
+        restartedPin.recordReport(createReport(100, 1, 81));
 
         assertThat(restartedPin.getPrunableIndex()).isEqualTo(90);
     }
@@ -131,8 +136,8 @@ class ArchivePinTest {
         var expectation = new ArchiveExpectation(pin, directory, () -> true);
         expectation.updatePin();
         pin.declareArchivesLost();
-        pin.sampleState(6, 60, 60, 0);
-        pin.recordReport(60, 15, 15);
+        pin.sampleState(6, 60, 0, 60, 0);
+        pin.recordReport(createReport(60, 15, 15));
         expectation.updatePin();
         ArchivePin current = pin;
         if (isRestarted) {
@@ -140,22 +145,22 @@ class ArchivePinTest {
             new ArchiveExpectation(current, directory, () -> true).updatePin();
         }
 
-        current.recordReport(20, 1, 1);
-        current.sampleState(9, 90, 90, SECOND_NS);
-        current.recordReport(100, 15, 15);
+        current.recordReport(createReport(20, 1, 1));
+        current.sampleState(9, 90, 0, 90, SECOND_NS);
+        current.recordReport(createReport(100, 15, 15));
 
         assertThat(current.getPrunableIndex()).isEqualTo(90);
     }
 
     @Test
     void completeArchiveThatLagsSlightlyDisplacesAnIncompleteOne() {
-        pin.enablePin();
-        pin.recordReport(60, 15, 15);
-        pin.recordReport(70, 15, 15);
-        pin.recordReport(65, 1, 1);
+        pin.recordOperation();
+        pin.recordReport(createReport(60, 15, 15));
+        pin.recordReport(createReport(70, 15, 15));
+        pin.recordReport(createReport(65, 1, 1));
 
-        pin.sampleState(9, 90, 90, 0);
-        pin.recordReport(100, 15, 15);
+        pin.sampleState(9, 90, 0, 90, 0);
+        pin.recordReport(createReport(100, 15, 15));
 
         assertThat(pin.getPrunableIndex()).isZero();
     }
@@ -165,14 +170,14 @@ class ArchivePinTest {
     @ValueSource(booleans = {false, true})
     void newOperatorWaitsForTheCompleteArchive(boolean isReportFirst, @TempDir Path directory) {
         new ArchiveExpectation(pin, directory, () -> true).updatePin();
-        pin.sampleState(2, 20, 20, 0);
-        pin.sampleState(9, 90, 90, SECOND_NS);
+        pin.sampleState(2, 20, 0, 20, 0);
+        pin.sampleState(9, 90, 0, 90, SECOND_NS);
 
         if (isReportFirst) {
-            pin.recordReport(100, 80, 80);
+            pin.recordReport(createReport(100, 80, 80));
         }
-        pin.inheritCoverage(1, 15);
-        pin.recordReport(100, 80, 80);
+        pin.recordPeerStatus(new ArchivePin.Status(new ArchivePin.Coverage(1, 15), 0, 0));
+        pin.recordReport(createReport(100, 80, 80));
 
         assertThat(pin.isPinning(2)).as("the pin of a new operator").isTrue();
         assertThat(pin.getPrunableIndex()).isZero();
@@ -180,13 +185,12 @@ class ArchivePinTest {
 
     /** Another archive holds position 1, but a source cluster of an earlier release sends no coverage. */
     @Test
-    @ExpectedFailure(bug = "new-registry-07", message = "the pin of a new operator without inherited coverage")
     void newOperatorWaitsForTheCompleteArchiveAfterAnEarlierRelease(@TempDir Path directory) {
         new ArchiveExpectation(pin, directory, () -> true).updatePin();
-        pin.sampleState(2, 20, 20, 0);
-        pin.sampleState(9, 90, 90, SECOND_NS);
+        pin.sampleState(2, 20, 0, 20, 0);
+        pin.sampleState(9, 90, 0, 90, SECOND_NS);
 
-        pin.recordReport(100, 80, 80);
+        pin.recordReport(createReport(100, 80, 80));
 
         assertThat(pin.isPinning(2))
                 .as("the pin of a new operator without inherited coverage")
@@ -194,12 +198,68 @@ class ArchivePinTest {
     }
 
     @Test
+    void firstArchiveOfAnExchangeCountsAfterARestart(@TempDir Path directory) {
+        var expectation = new ArchiveExpectation(pin, directory, () -> false);
+        expectation.updatePin();
+        pin.recordOperation();
+        expectation.updatePin();
+        var unconfiguredPin = new ArchivePin();
+        new ArchiveExpectation(unconfiguredPin, directory, () -> false).updatePin();
+        var configuredPin = new ArchivePin();
+        new ArchiveExpectation(configuredPin, directory, () -> true).updatePin();
+
+        assertThat(unconfiguredPin.isUnarchived(100)).isFalse();
+        assertThat(configuredPin.isUnarchived(100)).isTrue();
+        configuredPin.recordReport(createReport(100, 80, 80));
+        assertThat(configuredPin.isUnarchived(100)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "1 x", "9999999999999999999 1"})
+    void markerWithoutACoverageRequiresTheWholeHistory(String text, @TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("archive-expected"), text);
+        new ArchiveExpectation(pin, directory, () -> false).updatePin();
+        pin.recordOperation();
+
+        pin.recordReport(createReport(100, 80, 80));
+        assertThat(pin.isUnarchived(100)).isTrue();
+        pin.recordReport(createReport(100, 1, 1));
+        assertThat(pin.isUnarchived(100)).isFalse();
+    }
+
+    /** The restored cluster continues at position 41, and the archive still has the lost entries up to 100. */
+    @Test
+    void positionOfAReplacedHistoryReleasesNoLaterEntry() {
+        pin.recordReport(new ArchivePin.Report(100, 1_000, 1, 1, false));
+        pin.sampleState(4, 40, 400, 40, 0);
+        pin.sampleState(7, 70, 2_000, 70, SECOND_NS);
+        pin.recordReport(new ArchivePin.Report(100, 1_000, 1, 1, false));
+
+        assertThat(pin.getPrunableIndex()).isEqualTo(40);
+        assertThat(pin.isUnarchived(70)).isTrue();
+        assertThat(pin.findAlarm(100 * SECOND_NS).orElseThrow()).contains("position=70");
+        pin.recordReport(new ArchivePin.Report(75, 2_100, 1, 1, false));
+        assertThat(pin.getPrunableIndex()).isEqualTo(70);
+    }
+
+    @Test
+    void truncationWithdrawsTheReleaseOfReplacedIndexes() {
+        pin.enablePin();
+        pin.sampleState(7, 70, 0, 70, 0);
+        pin.recordReport(createReport(100, 1, 1));
+
+        pin.recordTruncation(41);
+
+        assertThat(pin.getPrunableIndex()).isEqualTo(40);
+    }
+
+    @Test
     void raisesAnAlarmOnlyWhileAnEntryAwaitsAnArchive() {
         pin.enablePin();
-        pin.sampleState(2, 8, 8, 0);
+        pin.sampleState(2, 8, 0, 8, 0);
         assertThat(pin.findAlarm(14 * SECOND_NS)).isEmpty();
         assertThat(pin.findAlarm(16 * SECOND_NS).orElseThrow()).contains("position=8 after delayS=16");
-        pin.recordArchivedPosition(8);
+        pin.recordReport(createReport(8, 1, 1));
         assertThat(pin.findAlarm(16 * SECOND_NS)).isEmpty();
     }
 }

@@ -10,6 +10,7 @@ import com.lucerna.exchange.operator.CheckpointResources;
 import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
@@ -240,8 +241,20 @@ public final class OperatorServer extends Server {
 
     /** Tells the running operator that an archive holds all that it has verified. */
     public void reportArchivedLog() {
+        reportArchivedLog(1);
+    }
+
+    /** The same, for an archive that starts at {@code firstPosition}. */
+    public void reportArchivedLog(long firstPosition) {
         if (node != null) {
-            node.getArchivePin().recordArchivedPosition(node.createReport().verifiedPosition());
+            OperatorReport report = node.createReport();
+            node.getArchivePin()
+                    .recordReport(new ArchivePin.Report(
+                            report.verifiedPosition(),
+                            report.execution().timeMs(),
+                            firstPosition,
+                            firstPosition,
+                            false));
         }
     }
 

@@ -90,7 +90,7 @@ class ArchiveOutageTest {
 
             assertThat(simulation.getActiveCluster().listReports())
                     .allMatch(report -> report.log().baseIndex() <= lastIndex);
-            assertThat(simulation.workload.listRefusalReasons()).isNotEmpty();
+            assertThat(simulation.workload.listRefusalReasons()).containsExactly(Refusal.DISK_FULL);
             operators.forEach(OperatorServer::declareArchivesLost);
             simulation.workload.placeRestingOrders(100);
             repairs.forEach(Runnable::run);
@@ -112,6 +112,35 @@ class ArchiveOutageTest {
             simulation.waitUntil("the start", () -> follower.createReport() != null);
             follower.expectArchive();
             simulation.runForMs(1_500);
+
+            assertThat(follower.createReport().hasRecovered()).isTrue();
+            assertThat(follower.createReport().log().baseIndex()).isLessThanOrEqualTo(lastIndex);
+        });
+    }
+
+    @Test
+    void restartedOperatorKeepsTheLogWhileThereIsNoLeader() {
+        assertPasses(3, 500, simulation -> {
+            simulation.waitUntilHealthy();
+            simulation.getActiveCluster().getOperators().forEach(OperatorServer::expectArchive);
+            OperatorServer leader = Scripts.getLeader(simulation);
+            List<OperatorServer> followers = Scripts.listFollowers(simulation);
+            OperatorServer follower = followers.getFirst();
+            long lastIndex = follower.createReport().log().lastIndex();
+            Runnable restart = follower.kill();
+            simulation.workload.placeRestingOrders(3_000);
+            simulation.runForMs(1_500);
+            // It loads a peer's snapshot, and the log that leads to it arrives slowly.
+            Runnable repairDisk = follower.slowDisks(2_000, 0);
+            restart.run();
+            simulation.waitUntil("the start", () -> follower.createReport() != null);
+            follower.expectArchive();
+            Runnable resumeLeader = leader.pause();
+            simulation.runForMs(1_500);
+            Runnable resumeFollower = followers.getLast().pause();
+            simulation.runForMs(4_000);
+            List.of(repairDisk, resumeLeader, resumeFollower).forEach(Runnable::run);
+            simulation.runForMs(6_000);
 
             assertThat(follower.createReport().hasRecovered()).isTrue();
             assertThat(follower.createReport().log().baseIndex()).isLessThanOrEqualTo(lastIndex);

@@ -32,6 +32,57 @@ class ArchiveReportTest {
         });
     }
 
+    @Test
+    void emptiedOperatorLearnsWhichArchiveCounts() {
+        assertPassesUntraced(createShape(500, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            Scripts.getLeader(simulation).reportArchivedLog(2);
+            simulation.runForMs(500);
+            OperatorServer emptied = Scripts.listFollowers(simulation).getFirst();
+            emptied.wipeDisks().run();
+            simulation.waitUntilHealthy();
+
+            assertOnlyEarlierArchiveCounts(simulation, emptied);
+        });
+    }
+
+    @Test
+    void newClusterInheritsWhichArchiveCounts() {
+        assertPassesUntraced(createShape(500, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            Scripts.getLeader(simulation).reportArchivedLog(2);
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            upgrade.announce();
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            OperatorServer retired = upgrade.blue.getOperators().getFirst();
+            assertThat(retired.createReport().handoff().hasUnarchivedEntries()).isTrue();
+
+            assertOnlyEarlierArchiveCounts(
+                    simulation, upgrade.green.getOperators().getFirst());
+
+            retired.reportArchivedLog(2);
+            assertThat(retired.createReport().handoff().hasUnarchivedEntries()).isFalse();
+            upgrade.finish(true);
+        });
+    }
+
+    /** The exchange's first archive started at position 2. */
+    private static void assertOnlyEarlierArchiveCounts(Simulation simulation, OperatorServer operator) {
+        long baseIndex = operator.createReport().log().baseIndex();
+        for (long firstPosition : new long[] {3, 2}) {
+            for (int count = 0; count < 40; count++) {
+                operator.reportArchivedLog(firstPosition);
+                simulation.runForMs(50);
+            }
+            assertThat(operator.createReport().log().baseIndex() > baseIndex)
+                    .as("whether an archive with firstPosition=%d frees the log", firstPosition)
+                    .isEqualTo(firstPosition == 2);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {500, 700, 900})
     void fullFollowerCompletesAMajorityAfterTheArchiveReturns(int volumeKib) {

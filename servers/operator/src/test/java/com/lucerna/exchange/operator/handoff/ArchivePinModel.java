@@ -1,0 +1,317 @@
+package com.lucerna.exchange.operator.handoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.lucerna.exchange.protocol.sbe.ArchiveMode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three operators with their real pins and two archives, under restarts, emptied disks, cut links, empty mount points,
+ * declarations and handoffs. A position is also its log index and its log time. An operator hears its running peers at its
+ * start, because archives report only to operators that have recovered. Any operator prunes, so leadership has no part.
+ */
+final class ArchivePinModel {
+    private static final int EPOCH_LENGTH = 10;
+    private static final long STEP_NS = 100_000_000;
+
+    private static final class Operator {
+        @Nullable
+        ArchivePin pin;
+
+        ArchivePin.@Nullable Coverage savedCoverage;
+        boolean isCutFromArchives;
+        int basePosition;
+        int retiredPosition;
+    }
+
+    private static final class Archive {
+        final BitSet volume = new BitSet();
+
+        /** What it writes while its volume is not mounted. That is lost at the next start. */
+        @Nullable
+        BitSet mountPoint;
+
+        boolean isRunning = true;
+
+        BitSet getEntries() {
+            return mountPoint == null ? volume : mountPoint;
+        }
+
+        int getLastPosition() {
+            return Math.max(0, getEntries().length() - 1);
+        }
+
+        ArchivePin.Report createReport() {
+            int last = getLastPosition();
+            return new ArchivePin.Report(
+                    last, last, getEntries().nextSetBit(0), getEntries().previousClearBit(last) + 1, false);
+        }
+    }
+
+    private final int seed;
+    private final SplittableRandom random;
+    private final boolean allowsDeclarations;
+    private final List<Archive> archives = List.of(new Archive(), new Archive());
+
+    /** The entries that have been in an archive which starts early enough. */
+    private final BitSet countedEntries = new BitSet();
+
+    private List<Operator> operators = createOperators();
+    private final List<Operator> retiredOperators = new ArrayList<>();
+    private int lastPosition = 1;
+    private long nowNs;
+
+    /** The entries up to this position are given up. */
+    private int declaredPosition;
+
+    /** The latest start of an archive that an operator took for the first after a declaration. */
+    private int allowedFirstPosition = 1;
+
+    ArchivePinModel(int seed) {
+        this.seed = seed;
+        random = new SplittableRandom(seed);
+        allowsDeclarations = seed % 2 == 0;
+        operators.forEach(this::startOperator);
+        archives.forEach(this::copyEntries);
+    }
+
+    private static List<Operator> createOperators() {
+        return Stream.generate(Operator::new).limit(3).toList();
+    }
+
+    void runRandomStep() {
+        nowNs += STEP_NS;
+        Operator operator = operators.get(random.nextInt(operators.size()));
+        Archive archive = archives.get(random.nextInt(archives.size()));
+        int choice = random.nextInt(200);
+        if (choice < 40) {
+            lastPosition += 1 + random.nextInt(4);
+        } else if (choice < 70) {
+            copyEntries(archive);
+        } else if (choice < 105) {
+            sendReport(archive, operator);
+        } else if (choice < 140) {
+            sendStatus(operators.get(random.nextInt(operators.size())), operator);
+        } else if (choice < 180) {
+            pruneLog(operator);
+        } else if (choice < 190) {
+            startOperator(operator);
+        } else {
+            injectFault(operator, archive);
+        }
+    }
+
+    private void injectFault(Operator operator, Archive archive) {
+        switch (random.nextInt(12)) {
+            case 0, 1 -> operator.pin = null;
+            case 2 -> {
+                emptyDisk(operator);
+                operators.forEach(each -> each.pin = null);
+            }
+            case 3 -> emptyDisk(operator);
+            case 4 -> operator.isCutFromArchives = !operator.isCutFromArchives;
+            case 5, 6, 7, 8 -> {
+                archive.isRunning = !archive.isRunning;
+                archive.mountPoint = null;
+            }
+            case 9 -> {
+                archive.isRunning = true;
+                archive.mountPoint = new BitSet();
+            }
+            case 10 -> {
+                retiredOperators.removeIf(
+                        each -> countedEntries.nextClearBit(declaredPosition + 1) > each.retiredPosition);
+                handOff();
+            }
+            default -> declareLost(operator);
+        }
+    }
+
+    /** A majority of disks is never lost, so the other operators have recovered since their own losses. */
+    private void emptyDisk(Operator operator) {
+        if (operators.stream().allMatch(each -> each.savedCoverage != null)) {
+            if (allowsDeclarations) {
+                // A declaration that is lost with the only disk that has it must be repeated.
+                operators.forEach(this::startOperator);
+                operators.forEach(peer -> sendStatus(operator, peer));
+            }
+            operator.pin = null;
+            operator.savedCoverage = null;
+            operator.basePosition = getCheckpointPosition();
+        }
+    }
+
+    /** One new operator may start only after the old cluster has stopped. */
+    private void handOff() {
+        operators.forEach(this::startOperator);
+        List<Operator> sources = operators;
+        retiredOperators.addAll(sources);
+        sources.forEach(source -> source.retiredPosition = lastPosition);
+        operators = createOperators();
+        for (Operator operator : operators) {
+            operator.basePosition = getCheckpointPosition();
+        }
+        for (Operator operator : operators.subList(0, 2)) {
+            operator.pin = createPin(operator);
+            sources.forEach(source -> sendStatus(source, operator));
+        }
+    }
+
+    private void declareLost(Operator operator) {
+        if (allowsDeclarations && operator.pin != null) {
+            sampleState(operator, operator.pin);
+            operator.pin.declareArchivesLost();
+            operator.savedCoverage = operator.pin.getCoverage();
+        }
+    }
+
+    private ArchivePin createPin(Operator operator) {
+        var pin = new ArchivePin();
+        if (operator.savedCoverage != null) {
+            pin.setCoverage(operator.savedCoverage);
+        }
+        pin.enablePin();
+        return pin;
+    }
+
+    private void startOperator(Operator operator) {
+        if (operator.pin != null) {
+            return;
+        }
+        operator.pin = createPin(operator);
+        for (Operator peer : operators) {
+            sendStatus(peer, operator);
+            sendStatus(operator, peer);
+        }
+    }
+
+    private int getCheckpointPosition() {
+        return lastPosition / EPOCH_LENGTH * EPOCH_LENGTH;
+    }
+
+    /** Returns the position after which the running operators hold all entries. */
+    private int findHeldPosition() {
+        return Stream.concat(operators.stream(), retiredOperators.stream())
+                .filter(each -> each.pin != null)
+                .mapToInt(each -> each.basePosition)
+                .min()
+                .orElseThrow();
+    }
+
+    private boolean hasMajority() {
+        return operators.stream().filter(each -> each.pin != null).count() >= 2;
+    }
+
+    /** An archive whose last entry no running operator holds continues after the latest checkpoint. */
+    private void copyEntries(Archive archive) {
+        if (archive.isRunning && hasMajority()) {
+            int last = archive.getLastPosition();
+            boolean isHeld = findHeldPosition() < Math.max(1, last);
+            int first = isHeld ? last + 1 : Math.max(last, getCheckpointPosition()) + 1;
+            archive.getEntries().set(first, Math.max(first, lastPosition + 1 - random.nextInt(3)));
+        }
+    }
+
+    private void sendReport(Archive archive, Operator operator) {
+        ArchivePin pin = operator.pin;
+        if (pin == null || !archive.isRunning || operator.isCutFromArchives || !hasMajority()) {
+            return;
+        }
+        boolean wasLost = isLost(pin);
+        sampleState(operator, pin);
+        pin.recordReport(archive.createReport());
+        if (wasLost && !isLost(pin)) {
+            allowedFirstPosition =
+                    Math.max(allowedFirstPosition, archive.getEntries().nextSetBit(0));
+            declaredPosition = Math.max(declaredPosition, archive.getLastPosition());
+        }
+        recordCountedEntries(archive);
+        operator.savedCoverage = pin.getCoverage();
+    }
+
+    private void recordCountedEntries(Archive archive) {
+        if (archive.getEntries().nextSetBit(0) <= allowedFirstPosition) {
+            countedEntries.or(archive.getEntries());
+        }
+    }
+
+    private static boolean isLost(ArchivePin pin) {
+        return pin.getCoverage().mode() == ArchiveMode.LOST;
+    }
+
+    private void sendStatus(Operator sender, Operator receiver) {
+        if (sender.pin != null && receiver.pin != null && !sender.equals(receiver)) {
+            receiver.pin.recordPeerStatus(sender.pin.getStatus());
+            receiver.savedCoverage = receiver.pin.getCoverage();
+        }
+    }
+
+    private void sampleState(Operator operator, ArchivePin pin) {
+        pin.sampleState(lastPosition / EPOCH_LENGTH + 1, lastPosition, lastPosition, lastPosition, nowNs);
+        pin.recordBaseIndex(operator.basePosition);
+    }
+
+    /** Prunes as far as a short log would, and checks what a snapshot at the latest checkpoint may replace. */
+    private void pruneLog(Operator operator) {
+        ArchivePin pin = operator.pin;
+        if (pin == null || !hasMajority()) {
+            return;
+        }
+        sampleState(operator, pin);
+        int position = (int) Math.min(getCheckpointPosition(), pin.getPrunableIndex());
+        operator.basePosition = Math.max(operator.basePosition, position);
+        pin.recordBaseIndex(operator.basePosition);
+        operator.savedCoverage = pin.getCoverage();
+        if (isLost(pin)) {
+            declaredPosition = Math.max(declaredPosition, position);
+            return;
+        }
+        int droppablePosition = pin.isUnarchived(getCheckpointPosition()) ? position : getCheckpointPosition();
+        int missingPosition = countedEntries.nextClearBit(declaredPosition + 1);
+        if (missingPosition <= droppablePosition) {
+            fail("seed=%d: an operator with %s drops position=%d", seed, pin.getStatus(), missingPosition);
+        }
+    }
+
+    /**
+     * Starts all operators, and one archive with the entries that have been in any that counted. Only one operator hears it.
+     * It has holes where the history was given up and no operator holds it, and must count without a further declaration.
+     */
+    void assertPrunesAfterRepair() {
+        operators.forEach(this::startOperator);
+        Archive complete = archives.getFirst();
+        complete.isRunning = true;
+        complete.mountPoint = null;
+        complete.volume.or(countedEntries);
+        int heldPosition = findHeldPosition();
+        complete.volume.set(Math.min(declaredPosition, heldPosition) + 1, lastPosition + 1);
+        int repairPosition = lastPosition;
+        List<Integer> basePositions = new ArrayList<>();
+        for (int step = 0; step < 3 * EPOCH_LENGTH; step++) {
+            nowNs += STEP_NS;
+            lastPosition++;
+            copyEntries(complete);
+            Operator reached = operators.getFirst();
+            reached.isCutFromArchives = false;
+            sendReport(complete, reached);
+            basePositions.clear();
+            for (Operator operator : operators) {
+                sendStatus(reached, operator);
+                sendStatus(operator, reached);
+                pruneLog(operator);
+                basePositions.add(operator.basePosition);
+            }
+        }
+        assertThat(basePositions)
+                .as(
+                        "the logs of seed=%d with %s and %s",
+                        seed, operators.getFirst().pin.getStatus(), complete.createReport())
+                .allMatch(position -> position > repairPosition);
+    }
+}
