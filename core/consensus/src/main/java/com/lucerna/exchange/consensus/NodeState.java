@@ -305,6 +305,8 @@ final class NodeState {
         if (index < commitIndex) {
             throw createViolation("a log reset lowers the commit index: index=" + index);
         }
+        // The snapshot covers the committed entries, and a full disk needs their space for the reset.
+        log.prunePrefix(commitIndex);
         log.reset(index, entryTerm);
         commitIndex = index;
     }

@@ -93,6 +93,14 @@ final class SegmentAllocator {
         hasChanged = true;
     }
 
+    /**
+     * Until the new header is durable the old segments must remain a complete log. Those that were pruned before can still
+     * make room for that header, unless the new segments would look pruned too.
+     */
+    void onReset(long baseIndex) {
+        setPrunedIndex(prunedIndex < baseIndex ? prunedIndex : -1);
+    }
+
     void onRepaired() {
         isRepaired = true;
     }

@@ -183,7 +183,8 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
             throw new IllegalArgumentException(
                     "length=" + length + " is outside [0, " + settings.maxPayloadBytes() + "]");
         }
-        if (getFreeBytes() < TailCache.getAlignedBytes(length)
+        // Pending entries count twice, which bounds the ends of segments that they leave unused.
+        if (getFreeBytes() - cache.getPendingBytes() < TailCache.getAlignedBytes(length)
                 || !cache.tryAppend(term, type, payload, offset, length)) {
             return false;
         }
@@ -222,8 +223,7 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
     public void reset(long index, long term) {
         terms.reset(index, term);
         cache.reset(index);
-        // Until the new header is durable the old segments must remain a complete log.
-        allocator.setPrunedIndex(-1);
+        allocator.onReset(index);
         startSegment(/* isReset= */ true);
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.consensus.DiskCondition;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.storage.TestLog.Entry;
 import com.lucerna.exchange.volume.DirectVolume;
@@ -209,7 +208,6 @@ class SegmentedLogTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "found-late-05", message = "the free bytes after a reset")
     void resetFreesAVolumeThatABurstHasFilled() {
         var settings = new LogSettings(256 << 10, 64 << 20, 0, 16 << 20, 128 << 10);
         var smallVolume = new MemoryVolume(8 << 20);
@@ -223,6 +221,30 @@ class SegmentedLogTest {
         }
 
         test.log.reset(test.log.getLastIndex() + 1000, 1);
+        test.runAgents(2_000);
+
+        assertThat(test.log.getFreeBytes()).as("the free bytes after a reset").isPositive();
+    }
+
+    /** Another file takes the space that the log had counted as its reserve. */
+    @Test
+    void resetOfAPrunedLogFreesAVolumeWithoutASpareSegment() {
+        var settings = new LogSettings(256 << 10, 64 << 20, 0, 16 << 20, 128 << 10);
+        var smallVolume = new MemoryVolume(8 << 20);
+        SegmentedLog.format(smallVolume, settings);
+        var test = new TestLog(smallVolume, settings);
+        for (int count = 0; count < 40; count++) {
+            assertThat(test.tryAppend(new Entry(1, 60_000))).isTrue();
+            test.runAgents(100);
+        }
+        smallVolume.create("other").write(0, Volume.allocateBuffer((int) smallVolume.getFreeBytes()));
+        while (test.log.getDurableIndex() == test.log.getLastIndex()) {
+            assertThat(test.tryAppend(new Entry(1, 60_000))).isTrue();
+            TestLog.runAgent(test.log.getWriterAgent());
+        }
+
+        test.log.prunePrefix(test.log.getLastIndex());
+        test.log.reset(1000, 1);
         test.runAgents(2_000);
 
         assertThat(test.log.getFreeBytes()).as("the free bytes after a reset").isPositive();
