@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.index;
 
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +59,9 @@ public final class IndexStore implements AutoCloseable {
     /** Every use of {@link #database} holds the read lock, and its replacement the write lock. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
+    /** Exists from the copy of a checkpoint until its verification, which a restart may interrupt. */
+    private final Path unverifiedMarker;
+
     private TtlDB database;
     private volatile @Nullable String alarm;
     private volatile @Nullable Path unverifiedBase;
@@ -75,6 +79,7 @@ public final class IndexStore implements AutoCloseable {
         RocksDB.loadLibrary();
         this.checkpoints = checkpoints;
         databaseDirectory = directory.resolve("rows");
+        unverifiedMarker = directory.resolve("base-unverified");
 
         retentionSeconds = Math.toIntExact(TimeUnit.DAYS.toSeconds(retentionDays));
         cache = new LRUCache(CACHE_BYTES);
@@ -109,12 +114,14 @@ public final class IndexStore implements AutoCloseable {
         Optional<Path> base = checkpoints.findBase();
         if (base.isPresent() && !Files.exists(databaseDirectory) && !isBaseDamaged) {
             try (RocksDB source = RocksDB.openReadOnly(options, base.get().toString())) {
+                DurableFiles.replaceFile(unverifiedMarker, "", DurableFiles.Access.PUBLIC);
                 copyDatabase(source, databaseDirectory);
-                unverifiedBase = base.get();
             } catch (RocksDBException e) {
                 reportUnusableBase(base.get(), e);
+                DurableFiles.deleteFile(unverifiedMarker);
             }
         }
+        unverifiedBase = Files.exists(unverifiedMarker) && !isBaseDamaged ? base.orElse(null) : null;
         return TtlDB.open(options, databaseDirectory.toString(), retentionSeconds, false);
     }
 
@@ -135,6 +142,7 @@ public final class IndexStore implements AutoCloseable {
             isBaseDamaged = true;
             resetRows();
         }
+        DurableFiles.deleteFile(unverifiedMarker);
     }
 
     private static void reportUnusableBase(Path base, RocksDBException cause) {

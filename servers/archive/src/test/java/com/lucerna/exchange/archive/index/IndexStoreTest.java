@@ -14,6 +14,7 @@ import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexStoreTest {
@@ -47,8 +48,8 @@ class IndexStoreTest {
 
     /** An empty index is rebuilt from the oldest snapshot. */
     @ParameterizedTest
-    @ValueSource(strings = {"intact", "damaged table", "no manifest"})
-    void startsARebuildOnlyFromAnIntactCheckpoint(String condition) throws IOException {
+    @CsvSource({"intact, 0", "damaged table, 0", "no manifest, 0", "intact, 1", "damaged table, 1"})
+    void startsARebuildOnlyFromAnIntactCheckpoint(String condition, int interruptedStartCount) throws IOException {
         try (IndexStore store = openStore()) {
             store.writeRows(new RowBatch(List.of(new Row(KEY, 1))));
             store.saveCheckpoint(7);
@@ -61,6 +62,9 @@ class IndexStoreTest {
         }
         IoUtil.delete(directory.resolve("index").toFile(), false);
 
+        for (int count = 0; count < interruptedStartCount; count++) {
+            openStore(3).close();
+        }
         try (IndexStore store = openStore(3)) {
             store.verifyBase();
 
