@@ -31,6 +31,7 @@ final class LogPruner {
         }
 
         isLogSpaceLow.set(parts.logSpace.isLow());
+        parts.snapshots.setLogFull(parts.logSpace.isExhausted());
         SnapshotStatus status = parts.snapshots.getStatus();
         long index =
                 Math.min(status.prunableIndex(), parts.replica.getProgress().getVerifiedIndex());

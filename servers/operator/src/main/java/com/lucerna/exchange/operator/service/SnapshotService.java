@@ -33,6 +33,9 @@ public interface SnapshotService {
     /** Reports the last epoch that the committed log has ended, whose snapshot a fast replay may have skipped. */
     void setEndedEpoch(long epoch);
 
+    /** Reports whether the log takes no further entries, so that this operator cannot reach a registered epoch. */
+    void setLogFull(boolean isFull);
+
     /**
      * Abandons any save or earlier request, and restores the newest acceptable snapshot that a majority signed: a
      * local one if possible, otherwise one fetched from the peers or, in a cluster that has none, from the source

@@ -79,6 +79,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final Counter ioErrorCount;
     private final AtomicLong signablePosition = new AtomicLong();
     private final AtomicLong endedEpoch = new AtomicLong();
+    private volatile boolean isLogFull;
     private final AtomicBoolean isSaveUrgent = new AtomicBoolean();
     private volatile SnapshotStatus status = SnapshotStatus.EMPTY;
     private volatile boolean isClosed;
@@ -160,6 +161,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     @Override
     public void setEndedEpoch(long epoch) {
         endedEpoch.setRelease(epoch);
+    }
+
+    @Override
+    public void setLogFull(boolean isFull) {
+        isLogFull = isFull;
     }
 
     @Override
@@ -365,7 +371,10 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             disconnectRetiredSource();
         } finally {
             auditor.updateAlarms(
-                    certifier, signablePosition.getAcquire(), endedEpoch.getAcquire(), restorer.isRestoring());
+                    certifier,
+                    signablePosition.getAcquire(),
+                    endedEpoch.getAcquire(),
+                    restorer.isRestoring() || isLogFull);
             server.publishSummary(certifier.createSummary(saver.listDrafts()));
             publishStatus();
         }

@@ -81,6 +81,21 @@ class CheckpointAlarmTest {
     }
 
     @Test
+    void operatorWithAFullLogReportsNoUnreachedEpochUntilItHasHadTimeToCatchUp() {
+        SnapshotCluster.Node full = cluster.nodes.getLast();
+        full.agent.setLogFull(true);
+        cluster.nodes.subList(0, 2).forEach(node -> node.saveState(1, 1));
+        cluster.runFor(12_000);
+        assertThat(full.agent.listCheckpointAlarms()).isEmpty();
+
+        full.agent.setLogFull(false);
+        cluster.runFor(5_000);
+        assertThat(full.agent.listCheckpointAlarms()).isEmpty();
+        cluster.runFor(7_000);
+        assertThat(full.agent.listCheckpointAlarms()).singleElement().asString().contains("has not reached");
+    }
+
+    @Test
     void laggingOperatorReportsNothingOnceItHasComputedTheEpoch() {
         SnapshotCluster.Node lagging = cluster.nodes.getLast();
         cluster.nodes.subList(0, 2).forEach(node -> node.saveState(1, 1));

@@ -89,7 +89,11 @@ public final class CheckpointAuditor {
         ownEpochs.values().removeIf(own -> !own.isVerified);
     }
 
-    /** Compares both histories. A majority has verified this operator's output up to {@code verifiedPosition}, and its log has ended {@code endedEpoch}. */
+    /**
+     * Compares both histories. A majority has verified this operator's output up to {@code verifiedPosition}, and its log has ended {@code endedEpoch}.
+     *
+     * @param isRestoring whether it loads a snapshot, or must do so because its log is full
+     */
     public void updateAlarms(Certifier certifier, long verifiedPosition, long endedEpoch, boolean isRestoring) {
         if (isRestoring) {
             lastRestoreNs = clock.nanoTime();
