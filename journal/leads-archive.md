@@ -1,0 +1,21 @@
+# Leads about the archive
+
+The leads that were bugs have their own files in `bugs/`. These were settled before, or are no bugs.
+
+**A single archive that starts once on an empty volume** was fixed earlier by [new-ops-09](bugs/new-ops-09-archive-on-empty-volume.md). `ArchivePinModelTest` now has that fault too.
+
+**The position that an archive reports before it has compared histories** was fixed for a restore by [ledger-01](bugs/ledger-01-archive-keeps-abandoned-history.md).
+A rollback changes no history id, and was [a bug](bugs/lead-archived-position-after-rollback.md).
+
+**A snapshot header's time without a checksum** was fixed earlier by [new-history-04](bugs/new-history-04-damaged-snapshot-time.md).
+
+**A statement with only a header** was fixed earlier by [new-history-02](bugs/new-history-02-empty-statement-with-retention.md), and **false gaps** by [new-history-01](bugs/new-history-01-false-gaps.md).
+
+**A damaged last block** was fixed earlier by [new-ops-08](bugs/new-ops-08-damaged-last-block-stops-archive.md), and **a damaged index file without an alarm** by
+[new-history-05](bugs/new-history-05-damaged-index-without-alarm.md).
+
+**A read error or a read-only snapshot volume at a start, and a failed certificate write,** were fixed earlier by [lead-snapshot-volume](bugs/lead-snapshot-volume-errors.md).
+
+**The manual's three losses of history** (X26) are gone. Operators prune nothing that no archive has, and every release runs all earlier rules, so neither a skipped release nor the loss of
+`index-checkpoints/` loses history ([kb10](bugs/kb10-history-lost-in-long-archive-outage.md)). A hole now takes the administrator's declaration, damage, or a second archive that was down, and is reported as a gap.
+A clock that is ahead deletes no file, because the log time must have expired too. It can delete index rows, which reads report as a gap, and a rebuild restores them.
