@@ -224,6 +224,7 @@
     <field name="archivedTimeMs" id="95" type="OptionalInt64" sinceVersion="3" description="A log time that no archived entry exceeds"/>
     <field name="archiveMode" id="96" type="ArchiveMode" sinceVersion="3"/>
     <field name="lastLogIndex" id="97" type="OptionalInt64" sinceVersion="3"/>
+    <field name="baseLogIndex" id="98" type="OptionalInt64" sinceVersion="3" description="The sender's log starts after it"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">
@@ -237,6 +238,15 @@
   <sbe:message name="HashTie" id="202">
     <field name="term" id="1" type="int64"/>
     <field name="logIndex" id="2" type="int64"/>
+  </sbe:message>
+  <!-- From an operator whose log starts after every snapshot, to a peer whose status shows the earlier entries. -->
+  <sbe:message name="BackfillRequest" id="203" sinceVersion="3">
+    <field name="firstIndex" id="1" type="int64"/>
+  </sbe:message>
+  <!-- Committed entries at consecutive indexes, each after its int64 term, int32 type and int32 length. -->
+  <sbe:message name="BackfillEntries" id="204" sinceVersion="3">
+    <field name="firstIndex" id="1" type="int64"/>
+    <data name="entries" id="2" type="LongBytes"/>
   </sbe:message>
 
   <!-- ===== Peer port, between an old cluster (the source) and a new one (the candidate) ===== -->

@@ -75,7 +75,7 @@ final class ConsensusAgent implements Agent {
     }
 
     private int executeEntries(long nowNs) {
-        int workCount = parts.restorer.maintainState(nowNs);
+        int workCount = parts.restorer.maintainState(nowNs) + parts.backfillServer.serveRequests();
         workCount += parts.replica.submitEntries(
                 parts.raft.getCommitIndex(), Math.min(parts.verifier.getExecutableIndex(), parts.log.getLastIndex()));
         long noticeIndex = parts.witnesses.pollNoticeIndex(nowNs);

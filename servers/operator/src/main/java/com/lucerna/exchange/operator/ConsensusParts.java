@@ -19,8 +19,10 @@ import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.leadership.PeerMajority;
 import com.lucerna.exchange.operator.leadership.RegistryReach;
 import com.lucerna.exchange.operator.link.PeerLinks;
+import com.lucerna.exchange.operator.replica.BackfillServer;
 import com.lucerna.exchange.operator.replica.CatchUpPlanner;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
+import com.lucerna.exchange.operator.replica.LogBackfill;
 import com.lucerna.exchange.operator.replica.OutputVerifier;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
@@ -52,6 +54,8 @@ final class ConsensusParts {
     final Replica replica;
     final OutputVerifier verifier;
     final StateRestorer restorer;
+    final LogBackfill backfill;
+    final BackfillServer backfillServer;
     final LogClock logClock;
     final LogSpace logSpace;
     final ClusterLogSpace clusterLogSpace;
@@ -130,6 +134,9 @@ final class ConsensusParts {
                         spec.cluster().rulesVersion()),
                 engineDecorator,
                 candidates.getArchivePin()::isUnarchived);
+        backfill = new LogBackfill(log, peers, restorer.getPeerLogs(), clock);
+        backfillServer = new BackfillServer(spec.getOperatorCount(), raft, log, peers);
+        replica.setBackfill(backfill);
         appender = new LogAppender(spec, raft, replica, runtime.metrics());
         coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
         clusterLogSpace = new ClusterLogSpace(spec, raft, appender, logSpace);

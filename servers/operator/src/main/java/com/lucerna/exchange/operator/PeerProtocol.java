@@ -12,6 +12,8 @@ import com.lucerna.exchange.operator.replica.SnapshotAligner;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.sbe.BackfillEntriesDecoder;
+import com.lucerna.exchange.protocol.sbe.BackfillRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HashTieDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
@@ -82,6 +84,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .archivedPosition(archives.archivedPosition())
                 .archivedTimeMs(archives.archivedTimeMs())
                 .lastLogIndex(parts.log.getLastIndex())
+                .baseLogIndex(parts.log.getBaseIndex())
                 .unusableMask(getUnusableMask())
                 .isRegistryReached(FrameWriter.toFlag(parts.registryReach.isReached()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -125,6 +128,10 @@ final class PeerProtocol implements OperatorLink.Handler {
                         .getProbe(peerId)
                         .recordReply(frame.decode(probeDecoder).probeId(), parts.clock.nanoTime());
             case HashTieDecoder.TEMPLATE_ID -> parts.verifier.onHashTie(peerId, frame.decode(new HashTieDecoder()));
+            case BackfillRequestDecoder.TEMPLATE_ID ->
+                parts.backfillServer.recordRequest(
+                        peerId, frame.decode(new BackfillRequestDecoder()).firstIndex());
+            case BackfillEntriesDecoder.TEMPLATE_ID -> parts.backfill.receiveEntries(frame);
             default -> throw frame.createUnexpectedError();
         }
     }
@@ -141,7 +148,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                                 status.archiveContinuousPosition()),
                         status.archivedPosition(),
                         status.archivedTimeMs()));
-        parts.restorer.getPeerLogs().recordLastIndex(peerId, status.lastLogIndex(), parts.clock.nanoTime());
+        parts.restorer.getPeerLogs().recordStatus(peerId, status, parts.clock.nanoTime());
         // An earlier release sends no hasState.
         boolean hasState = status.hasState() == Flag.YES || status.position() > 0;
         parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());

@@ -12,6 +12,7 @@ import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.operator.state.StateMachine;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
     private final int generation;
     private final Pipeline pipeline;
-    private final LogReader reader;
+    private final LogReader logReader;
+    private @Nullable LogBackfill backfill;
 
     private final Runnable wakeEngine;
     private final OutputHasher hasher;
@@ -51,7 +53,7 @@ public final class Replica {
     public Replica(OperatorSpec spec, RaftLog log, Pipeline pipeline, SnapshotService snapshots, Runnable wakeEngine) {
         this.generation = spec.getGeneration();
         this.pipeline = pipeline;
-        this.reader = log.openReader();
+        this.logReader = log.openReader();
 
         this.wakeEngine = wakeEngine;
         controlEntries = new ControlEntries(generation, progress, snapshots);
@@ -61,11 +63,16 @@ public final class Replica {
         submittedState = ClusterState.createGenesis(0, 0);
     }
 
+    public void setBackfill(LogBackfill source) {
+        backfill = source;
+    }
+
     /** Abandons the state: nothing that is still in the pipeline will be released. */
     void unloadState() {
         isUnloadPending |= isLoaded;
         isLoaded = false;
         hasher.stopHashing();
+        CloseHelper.close(backfill);
         progress.resetTo(0, 0, 0, progress.getVerifiedTimeMs(), 0);
 
         requiredPosition = 0;
@@ -121,7 +128,6 @@ public final class Replica {
                         && index <= (index == commitRequiredIndex ? commitIndex : executableIndex)
                         && requiredPosition == 0
                         && pipeline.canSubmit()
-                        && reader.tryRead(index)
                         && trySubmitEntry(index, index <= commitIndex);
                 index++) {
             entryCount++;
@@ -133,6 +139,10 @@ public final class Replica {
     }
 
     private boolean trySubmitEntry(long index, boolean isCommitted) {
+        LogReader reader = backfill != null && backfill.isBeforeLog(index) ? backfill : logReader;
+        if (!reader.tryRead(index)) {
+            return false;
+        }
         Slot slot;
         if (reader.getType() == EntryType.APPLICATION) {
             entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength());

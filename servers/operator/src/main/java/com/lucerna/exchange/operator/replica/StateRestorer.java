@@ -31,6 +31,9 @@ public final class StateRestorer {
     /** Bounds the wait for entries that no leader can send. */
     private static final long LEADER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** The wait for a snapshot that this operator's own log continues. */
+    private static final long BACKFILL_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final OperatorSpec spec;
     private final LongPredicate isPositionUnarchived;
     private final PeerLogs peerLogs;
@@ -54,6 +57,8 @@ public final class StateRestorer {
     /** The log index that the snapshot of the present request will reach. */
     private long requestedIndex;
 
+    private long requestNs;
+    private boolean isBackfilling;
     private boolean isAwaitingLaterSnapshot;
     private boolean isAwaitingLog;
     private long logWaitDeadlineNs;
@@ -109,7 +114,7 @@ public final class StateRestorer {
             isAwaitingLaterSnapshot = false;
             requestRestore(0, "no later snapshot appeared");
         }
-        long minIndex = Math.max(log.getBaseIndex(), raft.getRequiredSnapshotIndex());
+        long minIndex = Math.max(findReplayBase(nowNs), raft.getRequiredSnapshotIndex());
         long reachableIndex =
                 replica.isLoaded() ? Math.min(progress.getSubmittedIndex(), raft.getCommitIndex()) : requestedIndex;
         if (requestedReason == null && reachableIndex < minIndex) {
@@ -120,6 +125,7 @@ public final class StateRestorer {
         if (requestedReason != null) {
             abandonRestore();
             requestedIndex = minIndex;
+            requestNs = nowNs;
             boolean isIndexImplied = isPositionBeyondBase && minIndex == log.getBaseIndex();
             request = new RestoreRequest(isIndexImplied ? 0 : minIndex, requestedPosition);
             LOG.info("Restoring a snapshot because {}: {}", requestedReason, request);
@@ -139,6 +145,27 @@ public final class StateRestorer {
         restore = null;
         isAwaitingLog = false;
         return 1;
+    }
+
+    /**
+     * Returns the lowest index of a snapshot that can be continued. A log that has lost its oldest files may start after
+     * every snapshot, and a new checkpoint may need this operator. A {@link LogBackfill} then supplies the entries between.
+     */
+    private long findReplayBase(long nowNs) {
+        long baseIndex = log.getBaseIndex();
+        if (restore == null) {
+            isBackfilling &= !replica.isLoaded() || progress.getSubmittedIndex() < baseIndex;
+        } else if (!restore.isDone()) {
+            isBackfilling |= nowNs - requestNs >= BACKFILL_DELAY_NS;
+        }
+        // A state that must reach a position waits for a later snapshot.
+        isBackfilling &= requestedPosition == 0;
+        if (!isBackfilling) {
+            return baseIndex;
+        }
+        // Index 0 would admit a snapshot of the source cluster, which continues only this operator's own log.
+        long lowestIndex = Math.min(baseIndex, spec.sourceCluster() == null ? 0 : 1);
+        return Math.max(lowestIndex, peerLogs.findBackfilledBase(baseIndex, nowNs));
     }
 
     /**

@@ -7,7 +7,6 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -139,7 +138,6 @@ class MissingStateTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "core-09", message = "acknowledgments after the loss of the oldest log file")
     void tradingResumesWhenTheOnlyRunningFollowerLosesItsOldestLogFile() {
         assertPassesUntraced(createShape(LONG_EPOCH_MS, 16 << 20), simulation -> {
             continueLogsInNewFiles(simulation);
@@ -163,6 +161,34 @@ class MissingStateTest {
             assertThat(gaps.getAcknowledgedCount())
                     .as("acknowledgments after the loss of the oldest log file")
                     .isGreaterThan(countAfterLoss);
+            restart.run();
+        });
+    }
+
+    @Test
+    void onlyRunningFollowerReplaysTheLeadersEntriesFromACheckpointAndSignsTheNext() {
+        assertPassesUntraced(createShape(LONG_EPOCH_MS, 16 << 20), simulation -> {
+            simulation.waitUntil(
+                    "a checkpoint",
+                    () -> simulation
+                            .getActiveCluster()
+                            .matchesAllReports(report -> report.log().baseIndex() > 0));
+            OperatorServer leader = getLeader(simulation);
+            List<OperatorServer> followers = listFollowers(simulation);
+            Runnable restart = followers.getFirst().kill();
+            simulation.workload.placeRestingOrders(6_000);
+            OperatorReport before = leader.createReport();
+
+            followers.getLast().deleteOldestLogSegments(3).run();
+            simulation.runForMs(3_000);
+
+            OperatorReport after = followers.getLast().createReport();
+            assertThat(after.log().baseIndex()).isGreaterThan(before.log().baseIndex());
+            assertThat(after.epoch()).isEqualTo(before.epoch());
+            assertThat(after.verifiedPosition()).isGreaterThanOrEqualTo(before.verifiedPosition());
+            simulation.waitUntil(
+                    "the next checkpoint",
+                    () -> leader.matchesReport(report -> report.snapshots().registeredEpoch() >= before.epoch()));
             restart.run();
         });
     }
