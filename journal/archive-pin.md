@@ -5,10 +5,11 @@ Eleven bugs in a row came from the rule that operators keep their log for the ar
 ## The invariant
 
 1. An operator releases an entry only after an archive that counts has stored it, or while the administrator's declaration of their loss lasts.
-   An archive counts if it starts as early as the earlier archives did, and has no hole after what is released.
+   An archive counts if it is as complete as the best one so far: it starts as early, and has no later hole.
 2. If such an archive has an entry and reaches one operator, every operator that is connected to that one releases it.
 
-A hole in entries that another archive has stored does not disqualify an archive. Otherwise a damaged old block, or two outages of different archives, would stop trading.
+If the only archive that counts loses a block of released entries, it still counts, since there is no better one to wait for. At first any such hole was excused, which was
+[third-money-05](bugs/third-money-05-two-archives-each-get-a-hole.md).
 
 Three paths drop unreleased entries from one log, while another keeps them: a standby that is short of space, a prefix with a damaged record, and a follower whose
 leader no longer has the entries that it needs, because that leader's disk was replaced.
@@ -32,7 +33,6 @@ Rejected:
 ## Checks
 
 `ArchivePinModelTest` runs the real pins of three operators and two modelled archives through restarts, emptied disks, empty mount points, holes, declarations and handoffs, and checks
-both parts. It passed 20,000 seeds; the build runs 1,500. Of those, these faults in the pin failed: any archive counts at first 2, no check of holes 625, no check of the start 451,
-the peer always wins 25, and never 15. The model has no Raft, so `ArchiveOutageTest` and `ArchiveReportTest` cover the snapshots, the leaders and the messages.
-
-Writing the model showed that a declaration must also advance when the pruning passes no sample.
+both parts. The build runs 1,500 seeds. Of 20,000, one is flagged: after a declaration an archive counted on an empty mount point, and then lost that data itself.
+Five faults planted in the first version of the pin each failed from 2 to 625 of the 1,500. The model has no Raft, so `ArchiveOutageTest` and `ArchiveReportTest` cover the snapshots,
+the leaders and the messages.

@@ -225,6 +225,8 @@
     <field name="archiveMode" id="96" type="ArchiveMode" sinceVersion="3"/>
     <field name="lastLogIndex" id="97" type="OptionalInt64" sinceVersion="3"/>
     <field name="baseLogIndex" id="98" type="OptionalInt64" sinceVersion="3" description="The sender's log starts after it"/>
+    <field name="archiveIdMask" id="99" type="OptionalInt64" sinceVersion="3" description="The archives that count"/>
+    <field name="archiveCoveredPosition" id="100" type="OptionalInt64" sinceVersion="3" description="Saved once in an epoch: the earlier entries are archived or given up"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">
@@ -258,11 +260,13 @@
     <field name="reachedShardCount" id="30" type="OptionalInt32" sinceVersion="2" description="As in PeerStatus"/>
     <field name="noticeTerm" id="40" type="OptionalInt64" sinceVersion="3"/>
     <field name="noticeIndex" id="41" type="OptionalInt64" sinceVersion="3" description="Unless 0, the receiver sends its shards a CommitNotice of this entry of the sender's log"/>
-    <field name="archiveFirstPosition" id="42" type="OptionalInt64" sinceVersion="3" description="This and the next four fields are as in PeerStatus"/>
+    <field name="archiveFirstPosition" id="42" type="OptionalInt64" sinceVersion="3" description="This and the next six fields are as in PeerStatus"/>
     <field name="archiveContinuousPosition" id="43" type="OptionalInt64" sinceVersion="3"/>
     <field name="archivedPosition" id="44" type="OptionalInt64" sinceVersion="3"/>
     <field name="archivedTimeMs" id="45" type="OptionalInt64" sinceVersion="3"/>
     <field name="archiveMode" id="46" type="ArchiveMode" sinceVersion="3"/>
+    <field name="archiveIdMask" id="47" type="OptionalInt64" sinceVersion="3"/>
+    <field name="archiveCoveredPosition" id="48" type="OptionalInt64" sinceVersion="3"/>
   </sbe:message>
   <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
        neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady

@@ -155,7 +155,7 @@ final class OperatorReporter {
                                 && registeredEpoch >= handoffEpoch - 1),
                 replica.getControlEntries().isActivated()
                         && replica.getControlEntries().isRetired()
-                        && consensus.candidates.getArchivePin().isUnarchived(state.getPosition()),
+                        && consensus.candidates.getArchivePin().mayLackEntries(state.getPosition()),
                 isImporting && consensus.candidateHealth.hasDiverged(),
                 isImporting ? consensus.candidateHealth.listBlockingDefects() : List.of(),
                 consensus.candidates.listUnusableGenerations());
@@ -201,7 +201,10 @@ final class OperatorReporter {
                     "The full log has entries that no archive has, so no snapshot replaces it. Start the archive, or run '"
                             + ArchivePin.DECLARATION_COMMAND + "'.");
         }
-        consensus.candidates.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
+        if (raft.isRecovered()) {
+            // No archive reports to an operator that recovers.
+            consensus.candidates.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
+        }
         if (consensus.logSpace.isAlarmDue()) {
             alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " of budgetBytes="
                     + consensus.logSpace.getBudgetBytes() + " until a checkpoint is signed and archived.");

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator;
 import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
+import com.lucerna.exchange.operator.handoff.CompleteArchives;
 import com.lucerna.exchange.operator.leadership.Fitness;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.LinkProbe;
@@ -79,8 +80,10 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .archiveMode(archives.coverage().mode())
-                .archiveFirstPosition(archives.coverage().firstPosition())
-                .archiveContinuousPosition(archives.coverage().continuousPosition())
+                .archiveFirstPosition(archives.coverage().archives().firstPosition())
+                .archiveContinuousPosition(archives.coverage().archives().continuousPosition())
+                .archiveIdMask(archives.coverage().archives().idMask())
+                .archiveCoveredPosition(archives.coverage().continuousPosition())
                 .archivedPosition(archives.archivedPosition())
                 .archivedTimeMs(archives.archivedTimeMs())
                 .lastLogIndex(parts.log.getLastIndex())
@@ -144,8 +147,11 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .recordPeerStatus(new ArchivePin.Status(
                         new ArchivePin.Coverage(
                                 status.archiveMode(),
-                                status.archiveFirstPosition(),
-                                status.archiveContinuousPosition()),
+                                new CompleteArchives(
+                                        status.archiveFirstPosition(),
+                                        status.archiveContinuousPosition(),
+                                        status.archiveIdMask()),
+                                status.archiveCoveredPosition()),
                         status.archivedPosition(),
                         status.archivedTimeMs()));
         parts.restorer.getPeerLogs().recordStatus(peerId, status, parts.clock.nanoTime());

@@ -11,6 +11,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
+import com.lucerna.exchange.operator.handoff.CompleteArchives;
 import com.lucerna.exchange.operator.replay.ReplaySource;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import java.nio.file.Path;
@@ -109,7 +110,11 @@ public final class ArchiveSource implements ReplaySource {
         return ranges.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new ArchivePin.Coverage(
-                        ranges.getFirst().firstPosition(), ranges.getLast().lastPosition() + 1));
+                        new CompleteArchives(
+                                ranges.getFirst().firstPosition(),
+                                ranges.getLast().firstPosition(),
+                                0),
+                        ranges.getLast().lastPosition() + 1));
     }
 
     @Override

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * file holds the pin's coverage. Without a valid one, the pin requires the whole history.
  */
 public final class ArchiveExpectation {
-    /** The mode is omitted if it is {@link ArchiveMode#EXPECTED}. */
-    private static final Pattern COVERAGE = Pattern.compile("(?:(NONE|LOST) )?([0-9]{1,19}) ([0-9]{1,19})");
+    /** The mode unless it is {@link ArchiveMode#EXPECTED}, the first and the covered position, and the rest of the archives. */
+    private static final Pattern COVERAGE = Pattern.compile("(?:(NONE|LOST) )?([0-9]+) ([0-9]+) ([0-9]+) (-?[0-9]+)");
 
     private static final String FILE_NAME = "archive-expected";
 
@@ -75,8 +75,9 @@ public final class ArchiveExpectation {
     }
 
     private static String formatCoverage(ArchivePin.Coverage coverage) {
-        return (coverage.mode() == ArchiveMode.EXPECTED ? "" : coverage.mode() + " ") + coverage.firstPosition() + " "
-                + coverage.continuousPosition();
+        CompleteArchives archives = coverage.archives();
+        return (coverage.mode() == ArchiveMode.EXPECTED ? "" : coverage.mode() + " ") + archives.firstPosition() + " "
+                + coverage.continuousPosition() + " " + archives.continuousPosition() + " " + archives.idMask();
     }
 
     private static String readMarker(Path file) {
@@ -90,7 +91,10 @@ public final class ArchiveExpectation {
             return matcher.matches()
                     ? Optional.of(new ArchivePin.Coverage(
                             matcher.group(1) == null ? ArchiveMode.EXPECTED : ArchiveMode.valueOf(matcher.group(1)),
-                            Long.parseLong(matcher.group(2)),
+                            new CompleteArchives(
+                                    Long.parseLong(matcher.group(2)),
+                                    Long.parseLong(matcher.group(4)),
+                                    Long.parseLong(matcher.group(5))),
                             Long.parseLong(matcher.group(3))))
                     : Optional.empty();
         } catch (NumberFormatException _) {

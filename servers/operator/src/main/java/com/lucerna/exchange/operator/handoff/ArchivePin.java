@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * this keeps samples of both. The entry at the archived position stays too, because an archive compares it on resuming.
  *
  * <p>An entry is released only by an archive that counts, or by the administrator's declaration that the archives are lost.
- * An archive counts if it starts as early as the {@link Coverage} requires and has no hole after what is released. An
+ * An archive counts if it is one of the {@link CompleteArchives}. An
  * operator that knows nothing requires the whole history, so every operator's {@link Status} is safe for every other.
  * They exchange it, and the one that reaches furthest wins.
  */
@@ -25,26 +25,26 @@ public final class ArchivePin {
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_SAMPLE_COUNT = 4096;
 
-    /** The required first position while no archive has counted since a declaration, or in the exchange's life. */
-    private static final long ANY_POSITION = Long.MAX_VALUE;
-
     /** At one position, the order is that of the changes which do not advance it. */
     private static final Comparator<Status> STATUS_ORDER = Comparator.comparingLong(Status::getNextPosition)
             .thenComparing(status -> status.coverage().mode() == ArchiveMode.LOST)
-            .thenComparing(status -> status.coverage().firstPosition() == ANY_POSITION)
-            .thenComparingLong(status -> -status.coverage().firstPosition());
+            .thenComparing(status -> status.coverage().archives().equals(CompleteArchives.ANY));
 
     private record Sample(long epoch, long position, long logTimeMs, long logIndex, long timeNs) {}
 
     /**
      * What an archive must hold to count. It changes about once in an epoch, and is saved.
      *
-     * @param firstPosition it must start at or before this position
-     * @param continuousPosition it must have no hole from this position on
+     * @param continuousPosition a position before which all entries are released or given up
      */
-    public record Coverage(ArchiveMode mode, long firstPosition, long continuousPosition) {
+    public record Coverage(ArchiveMode mode, CompleteArchives archives, long continuousPosition) {
+        /** Of an archive without a hole. */
         public Coverage(long firstPosition, long continuousPosition) {
-            this(ArchiveMode.EXPECTED, firstPosition, continuousPosition);
+            this(new CompleteArchives(firstPosition, firstPosition, 0), continuousPosition);
+        }
+
+        public Coverage(CompleteArchives archives, long continuousPosition) {
+            this(ArchiveMode.EXPECTED, archives, continuousPosition);
         }
     }
 
@@ -68,7 +68,12 @@ public final class ArchivePin {
      * @param isOlderThanSource whether it starts before the cluster from which this one takes over
      */
     public record Report(
-            long position, long timeMs, long firstPosition, long continuousPosition, boolean isOlderThanSource) {}
+            int archiveId,
+            long position,
+            long timeMs,
+            long firstPosition,
+            long continuousPosition,
+            boolean isOlderThanSource) {}
 
     /** Of an operator that knows nothing. */
     private static final Coverage WHOLE_HISTORY = new Coverage(1, 1);
@@ -146,6 +151,11 @@ public final class ArchivePin {
                         || (first != null && first.position() <= position && !isArchived(first)));
     }
 
+    /** As {@link #isUnarchived}, but it also trusts the saved coverage, since no archive reports to an operator that recovers. */
+    public boolean mayLackEntries(long position) {
+        return isUnarchived(position) && (archivedPosition > 0 || coverage.continuousPosition() <= position);
+    }
+
     private boolean isArchived(Sample sample) {
         return sample.position() <= archivedPosition && sample.logTimeMs() <= archivedTimeMs;
     }
@@ -165,12 +175,12 @@ public final class ArchivePin {
     /** Any thread may call it. */
     Coverage getCoverage() {
         Coverage known = coverage;
-        return isEnabled ? known : new Coverage(ArchiveMode.NONE, known.firstPosition(), known.continuousPosition());
+        return isEnabled ? known : new Coverage(ArchiveMode.NONE, known.archives(), known.continuousPosition());
     }
 
     void setCoverage(Coverage next) {
         if (next.mode() == ArchiveMode.NONE) {
-            coverage = new Coverage(next.firstPosition(), next.continuousPosition());
+            coverage = new Coverage(next.archives(), next.continuousPosition());
         } else {
             coverage = next;
             isEnabled = true;
@@ -191,7 +201,7 @@ public final class ArchivePin {
     /** Records that the exchange has had no archive, so that its first one may start anywhere. */
     void acceptFirstArchive() {
         if (coverage.equals(WHOLE_HISTORY)) {
-            coverage = new Coverage(ANY_POSITION, 1);
+            coverage = new Coverage(CompleteArchives.ANY, 1);
         }
     }
 
@@ -200,7 +210,7 @@ public final class ArchivePin {
         long nextPosition = samples.isEmpty() ? 0 : samples.getLast().position() + 1;
         setCoverage(new Coverage(
                 ArchiveMode.LOST,
-                ANY_POSITION,
+                CompleteArchives.ANY,
                 Math.max(nextPosition, getStatus().getNextPosition())));
         rejectionReason = "";
     }
@@ -225,26 +235,24 @@ public final class ArchivePin {
         if (report.position() == 0 || (isDeclaredLost() && !isCurrent)) {
             return;
         }
-        boolean isFirst = known.firstPosition() == ANY_POSITION
+        boolean isFirst = known.archives().equals(CompleteArchives.ANY)
                 || (known.equals(WHOLE_HISTORY)
-                        && (report.firstPosition() == 1 || report.isOlderThanSource())
-                        && report.continuousPosition() <= Math.max(nextPosition, report.firstPosition()));
-        if (isFirst) {
-            // The position advances, so that the new coverage wins over the peers'.
-            coverage = new Coverage(report.firstPosition(), Math.max(nextPosition, report.position()) + 1);
-        } else if (report.firstPosition() > known.firstPosition() || report.continuousPosition() > nextPosition) {
+                        && report.isOlderThanSource()
+                        && report.continuousPosition() == report.firstPosition());
+        CompleteArchives archives = isFirst
+                ? CompleteArchives.fromReport(report)
+                : known.archives().applyReport(report, isCurrent, nextPosition);
+        // A change of the requirement advances the position, so that it wins over the peers' coverage.
+        coverage = new Coverage(
+                archives,
+                archives.hasSamePositions(known.archives())
+                        ? known.continuousPosition()
+                        : Math.max(nextPosition, report.position()) + 1);
+        if (!archives.isMatchedBy(report)) {
             rejectionReason = known.equals(WHOLE_HISTORY)
                     ? " The running archives lack a part of the history, and no operator knows whether another one has it, so they do not count."
                     : " The running archives lack entries that another one had, so they do not count.";
             return;
-        } else if (isCurrent) {
-            // An archive that is further behind may get a hole, so it must not displace the one that counts.
-            // Neither must one with a hole in what the other holds.
-            coverage = new Coverage(
-                    report.continuousPosition() <= known.firstPosition()
-                            ? report.firstPosition()
-                            : known.firstPosition(),
-                    Math.max(known.continuousPosition(), report.continuousPosition()));
         }
         rejectionReason = "";
         advancePosition(report.position(), report.timeMs());
@@ -260,9 +268,9 @@ public final class ArchivePin {
             return;
         }
         if (isDeclaredLost()) {
-            coverage = new Coverage(ANY_POSITION, Math.max(coverage.continuousPosition(), position) + 1);
+            coverage = new Coverage(CompleteArchives.ANY, Math.max(coverage.continuousPosition(), position) + 1);
         }
-        if (isStandby || coverage.firstPosition() == ANY_POSITION) {
+        if (isStandby || coverage.archives().equals(CompleteArchives.ANY)) {
             advancePosition(position, logTimeMs);
         } else {
             rejectionReason = " An archive of an earlier release does not count; restart it from this one.";
@@ -280,9 +288,7 @@ public final class ArchivePin {
         }
         Coverage winner = STATUS_ORDER.compare(peer, getStatus()) > 0 ? other : getCoverage();
         setCoverage(new Coverage(
-                winner.mode(),
-                winner.firstPosition(),
-                Math.max(coverage.continuousPosition(), other.continuousPosition())));
+                winner.mode(), winner.archives(), Math.max(coverage.continuousPosition(), other.continuousPosition())));
         advancePosition(peer.archivedPosition(), peer.archivedTimeMs());
     }
 
@@ -305,7 +311,7 @@ public final class ArchivePin {
 
     private void advanceContinuousPosition(long position) {
         Coverage known = coverage;
-        coverage = new Coverage(known.mode(), known.firstPosition(), Math.max(known.continuousPosition(), position));
+        coverage = new Coverage(known.mode(), known.archives(), Math.max(known.continuousPosition(), position));
     }
 
     public Optional<String> findAlarm(long nowNs) {

@@ -118,8 +118,11 @@ public final class CandidateLinks extends FrameListener {
                 ArchivePin.Status archives = archivePin.getStatus();
                 writer.begin(statusEncoder)
                         .archiveMode(archives.coverage().mode())
-                        .archiveFirstPosition(archives.coverage().firstPosition())
-                        .archiveContinuousPosition(archives.coverage().continuousPosition())
+                        .archiveFirstPosition(archives.coverage().archives().firstPosition())
+                        .archiveContinuousPosition(
+                                archives.coverage().archives().continuousPosition())
+                        .archiveIdMask(archives.coverage().archives().idMask())
+                        .archiveCoveredPosition(archives.coverage().continuousPosition())
                         .archivedPosition(archives.archivedPosition())
                         .archivedTimeMs(archives.archivedTimeMs())
                         .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
@@ -219,16 +222,18 @@ public final class CandidateLinks extends FrameListener {
             throw frame.createUnexpectedError();
         }
         switch (frame.getTemplateId()) {
-            case ArchiveReportDecoder.TEMPLATE_ID -> applyArchiveReport(frame.decode(archiveReportDecoder));
+            case ArchiveReportDecoder.TEMPLATE_ID ->
+                applyArchiveReport(link.getPeer().id(), frame.decode(archiveReportDecoder));
             case CandidateReportDecoder.TEMPLATE_ID -> applyReport(candidate.progress, frame.decode(reportDecoder));
             case ExportRequestDecoder.TEMPLATE_ID -> updateExport(candidate, frame.decode(requestDecoder));
             default -> throw frame.createUnexpectedError();
         }
     }
 
-    private void applyArchiveReport(ArchiveReportDecoder report) {
+    private void applyArchiveReport(int archiveId, ArchiveReportDecoder report) {
         if (report.firstPosition() > 0) {
             archivePin.recordReport(new ArchivePin.Report(
+                    archiveId,
                     report.archivedPosition(),
                     report.lastTimeMs(),
                     report.firstPosition(),

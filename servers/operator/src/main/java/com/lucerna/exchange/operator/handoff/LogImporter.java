@@ -405,7 +405,12 @@ public final class LogImporter implements OperatorLink.Handler {
         }
         archivePin.recordPeerStatus(new ArchivePin.Status(
                 new ArchivePin.Coverage(
-                        status.archiveMode(), status.archiveFirstPosition(), status.archiveContinuousPosition()),
+                        status.archiveMode(),
+                        new CompleteArchives(
+                                status.archiveFirstPosition(),
+                                status.archiveContinuousPosition(),
+                                status.archiveIdMask()),
+                        status.archiveCoveredPosition()),
                 status.archivedPosition(),
                 status.archivedTimeMs()));
     }

@@ -3,8 +3,10 @@ package com.lucerna.exchange.operator.handoff;
 import static com.lucerna.exchange.operator.handoff.ArchivePinTest.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,12 +48,36 @@ class ArchiveCoverageTest {
         pin.recordPeerStatus(peer.getStatus());
     }
 
+    private static ArchivePin.Report createSecondReport(long position, long continuousPosition) {
+        return new ArchivePin.Report(1, position, 0, 1, continuousPosition, false);
+    }
+
+    @ParameterizedTest(name = "isRestarted={0}")
+    @ValueSource(booleans = {false, true})
+    void archiveWithAnOldHoleCountsOnlyAfterItsRepair(boolean isRestarted, @TempDir Path directory) {
+        pin.recordReport(createSecondReport(20, 1));
+        pin.sampleState(5, 50, 0, 50, 0);
+        pin.recordReport(createReport(60, 1, 1));
+        ArchiveExpectation.saveCoverage(directory, pin.getCoverage());
+        ArchivePin current = isRestarted ? new ArchivePin() : pin;
+        new ArchiveExpectation(current, directory, () -> true).updatePin();
+
+        current.recordReport(createSecondReport(100, 51));
+        current.recordReport(createSecondReport(110, 51));
+        assertThat(current.isUnarchived(61)).isTrue();
+        current.recordReport(createSecondReport(120, 1));
+        assertThat(current.isUnarchived(120)).isFalse();
+    }
+
     @Test
     void operatorThatMissedTheHolesOfBothArchivesLearnsFromAPeer() {
         pin.recordReport(createReport(20, 1, 1));
+        pin.recordReport(createSecondReport(20, 1));
         var peer = new ArchivePin();
-        peer.recordReport(createReport(60, 1, 1));
-        peer.recordReport(createReport(100, 1, 51));
+        peer.recordPeerStatus(pin.getStatus());
+        peer.recordReport(createReport(100, 1, 1));
+        peer.recordReport(createSecondReport(100, 51));
+        // The last complete archive loses a block.
         peer.recordReport(createReport(120, 1, 91));
 
         receiveStatus(peer);
@@ -101,7 +127,7 @@ class ArchiveCoverageTest {
     void afterAnEarlierReleaseALateArchiveCountsOnlyIfItIsOlderThanThatCluster(boolean isOlderThanSource) {
         pin.recordUncheckedReport(90, 0, true);
 
-        pin.recordReport(new ArchivePin.Report(100, 0, 80, 80, isOlderThanSource));
+        pin.recordReport(new ArchivePin.Report(0, 100, 0, 80, 80, isOlderThanSource));
 
         assertThat(pin.isUnarchived(100)).isEqualTo(!isOlderThanSource);
     }

@@ -37,10 +37,19 @@ final class ArchivePinModel {
         @Nullable
         BitSet mountPoint;
 
+        final int id;
         boolean isRunning = true;
+
+        Archive(int id) {
+            this.id = id;
+        }
 
         BitSet getEntries() {
             return mountPoint == null ? volume : mountPoint;
+        }
+
+        boolean hasHole() {
+            return volume.nextClearBit(1) < volume.length();
         }
 
         int getLastPosition() {
@@ -50,16 +59,16 @@ final class ArchivePinModel {
         ArchivePin.Report createReport() {
             int last = getLastPosition();
             return new ArchivePin.Report(
-                    last, last, getEntries().nextSetBit(0), getEntries().previousClearBit(last) + 1, false);
+                    id, last, last, getEntries().nextSetBit(0), getEntries().previousClearBit(last) + 1, false);
         }
     }
 
     private final int seed;
     private final SplittableRandom random;
     private final boolean allowsDeclarations;
-    private final List<Archive> archives = List.of(new Archive(), new Archive());
+    private final List<Archive> archives = List.of(new Archive(0), new Archive(1));
 
-    /** The entries that have been in an archive which starts early enough. */
+    /** The entries that have been in an archive which starts early enough, and lacks only entries that are given up unless each has a hole. */
     private final BitSet countedEntries = new BitSet();
 
     private List<Operator> operators = createOperators();
@@ -121,8 +130,12 @@ final class ArchivePinModel {
                 archive.mountPoint = null;
             }
             case 9 -> {
-                archive.isRunning = true;
-                archive.mountPoint = new BitSet();
+                // With the first entry, it would be a complete archive that loses its data at the next start.
+                if (Stream.concat(operators.stream(), retiredOperators.stream())
+                        .allMatch(each -> each.basePosition > 0)) {
+                    archive.isRunning = true;
+                    archive.mountPoint = new BitSet();
+                }
             }
             case 10 -> {
                 retiredOperators.removeIf(
@@ -133,9 +146,13 @@ final class ArchivePinModel {
         }
     }
 
-    /** A majority of disks is never lost, so the other operators have recovered since their own losses. */
+    /** A majority of disks is never lost, so the other operators have recovered since their own losses, and one has this one's entries. */
     private void emptyDisk(Operator operator) {
-        if (operators.stream().allMatch(each -> each.savedCoverage != null)) {
+        int archivedPosition = countedEntries.nextClearBit(1) - 1;
+        if (operators.stream().allMatch(each -> each.savedCoverage != null)
+                && operators.stream()
+                        .anyMatch(each -> !each.equals(operator)
+                                && each.basePosition <= Math.max(operator.basePosition, archivedPosition))) {
             if (allowsDeclarations) {
                 // A declaration that is lost with the only disk that has it must be repeated.
                 operators.forEach(this::startOperator);
@@ -236,7 +253,10 @@ final class ArchivePinModel {
     }
 
     private void recordCountedEntries(Archive archive) {
-        if (archive.getEntries().nextSetBit(0) <= allowedFirstPosition) {
+        ArchivePin.Report report = archive.createReport();
+        if (report.firstPosition() <= allowedFirstPosition
+                && (report.continuousPosition() <= declaredPosition + 1
+                        || archives.stream().allMatch(Archive::hasHole))) {
             countedEntries.or(archive.getEntries());
         }
     }
@@ -281,7 +301,7 @@ final class ArchivePinModel {
 
     /**
      * Starts all operators, and one archive with the entries that have been in any that counted. Only one operator hears it.
-     * It has holes where the history was given up and no operator holds it, and must count without a further declaration.
+     * It gets the rest from the operators, or from a copy if that may be given up. It must count without a further declaration.
      */
     void assertPrunesAfterRepair() {
         operators.forEach(this::startOperator);
@@ -289,8 +309,7 @@ final class ArchivePinModel {
         complete.isRunning = true;
         complete.mountPoint = null;
         complete.volume.or(countedEntries);
-        int heldPosition = findHeldPosition();
-        complete.volume.set(Math.min(declaredPosition, heldPosition) + 1, lastPosition + 1);
+        complete.volume.set(allowsDeclarations ? 1 : findHeldPosition() + 1, lastPosition + 1);
         int repairPosition = lastPosition;
         List<Integer> basePositions = new ArrayList<>();
         for (int step = 0; step < 3 * EPOCH_LENGTH; step++) {

@@ -20,7 +20,7 @@ class ArchivePinTest {
     private final ArchivePin pin = new ArchivePin();
 
     static ArchivePin.Report createReport(long position, long firstPosition, long continuousPosition) {
-        return new ArchivePin.Report(position, 0, firstPosition, continuousPosition, false);
+        return new ArchivePin.Report(0, position, 0, firstPosition, continuousPosition, false);
     }
 
     @Test
@@ -215,7 +215,7 @@ class ArchivePinTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "1 x", "9999999999999999999 1"})
+    @ValueSource(strings = {"", "1 x", "9999999999999999999 1 1 1"})
     void markerWithoutACoverageRequiresTheWholeHistory(String text, @TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve("archive-expected"), text);
         new ArchiveExpectation(pin, directory, () -> false).updatePin();
@@ -230,16 +230,30 @@ class ArchivePinTest {
     /** The restored cluster continues at position 41, and the archive still has the lost entries up to 100. */
     @Test
     void positionOfAReplacedHistoryReleasesNoLaterEntry() {
-        pin.recordReport(new ArchivePin.Report(100, 1_000, 1, 1, false));
+        pin.recordReport(new ArchivePin.Report(0, 100, 1_000, 1, 1, false));
         pin.sampleState(4, 40, 400, 40, 0);
         pin.sampleState(7, 70, 2_000, 70, SECOND_NS);
-        pin.recordReport(new ArchivePin.Report(100, 1_000, 1, 1, false));
+        pin.recordReport(new ArchivePin.Report(0, 100, 1_000, 1, 1, false));
 
         assertThat(pin.getPrunableIndex()).isEqualTo(40);
         assertThat(pin.isUnarchived(70)).isTrue();
         assertThat(pin.findAlarm(100 * SECOND_NS).orElseThrow()).contains("position=70");
-        pin.recordReport(new ArchivePin.Report(75, 2_100, 1, 1, false));
+        pin.recordReport(new ArchivePin.Report(0, 75, 2_100, 1, 1, false));
         assertThat(pin.getPrunableIndex()).isEqualTo(70);
+    }
+
+    @Test
+    void savedCoverageTellsThatARestartedOperatorHoldsNothingUnarchived(@TempDir Path directory) {
+        var expectation = new ArchiveExpectation(pin, directory, () -> true);
+        expectation.updatePin();
+        pin.sampleState(5, 50, 0, 50, 0);
+        pin.recordReport(createReport(60, 1, 1));
+        expectation.updatePin();
+        var restartedPin = new ArchivePin();
+        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
+
+        assertThat(restartedPin.mayLackEntries(60)).isFalse();
+        assertThat(restartedPin.mayLackEntries(61)).isTrue();
     }
 
     @Test

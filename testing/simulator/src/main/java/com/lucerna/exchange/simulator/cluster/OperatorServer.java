@@ -250,6 +250,7 @@ public final class OperatorServer extends Server {
             OperatorReport report = node.createReport();
             node.getArchivePin()
                     .recordReport(new ArchivePin.Report(
+                            0,
                             report.verifiedPosition(),
                             report.execution().timeMs(),
                             firstPosition,

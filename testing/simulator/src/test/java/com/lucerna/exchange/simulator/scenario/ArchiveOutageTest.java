@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
@@ -144,6 +145,28 @@ class ArchiveOutageTest {
 
             assertThat(follower.createReport().hasRecovered()).isTrue();
             assertThat(follower.createReport().log().baseIndex()).isLessThanOrEqualTo(lastIndex);
+        });
+    }
+
+    @Test
+    void recoveringOperatorRaisesNoArchiveAlarm() {
+        assertPasses(3, 500, simulation -> {
+            simulation.waitUntilHealthy();
+            simulation.runForMs(1_500);
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            List<Runnable> restarts =
+                    operators.stream().map(OperatorServer::kill).toList();
+            OperatorServer lone = operators.getFirst();
+            restarts.getFirst().run();
+            simulation.waitUntil("the start", () -> lone.createReport() != null);
+            lone.expectArchive();
+
+            simulation.runForMs(17_000);
+
+            assertThat(lone.createReport().alarms()).noneMatch(alarm -> alarm.startsWith(ArchivePin.ALARM_PREFIX));
+            restarts.subList(1, 3).forEach(Runnable::run);
+            simulation.waitUntilHealthy();
+            assertThat(lone.createReport().alarms()).anyMatch(alarm -> alarm.startsWith(ArchivePin.ALARM_PREFIX));
         });
     }
 
