@@ -23,6 +23,8 @@ import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that reveals a log entry leaves a shard before the gateway's disk has it. */
 class ReleaseGateTest {
@@ -160,6 +162,29 @@ class ReleaseGateTest {
         assertThat(fixture.leader.takeReceived()).startsWith("requests 1 after 0");
         fixture.leader.sendResults(client, 1);
         assertThat(client.takeReceived()).endsWith("result 1");
+        assertThat(fixture.shard.getStatus().isReady()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1_200, 2_500})
+    void staysCutOffWhileEachSyncOutlastsTheHoldTimeout(int syncMs) {
+        client.subscribe(FeedKind.MARKET, 0);
+        fixture.advance(3);
+        client.takeReceived();
+        fixture.isDiskStalled = true;
+        fixture.publishThrough(300);
+        fixture.advance(syncMs);
+        for (int round = 0; round < 3; round++) {
+            fixture.syncState();
+            fixture.advance(100);
+            assertThat(fixture.shard.getStatus().isReady()).isFalse();
+            assertThat(fixture.operators).noneMatch(operator -> operator.orderLink.isOpen());
+            fixture.advance(syncMs - 100);
+        }
+        assertThat(client.takeReceived()).contains(CUT_OFF);
+
+        fixture.isDiskStalled = false;
+        fixture.advance(100);
         assertThat(fixture.shard.getStatus().isReady()).isTrue();
     }
 

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.gateway.cluster;
 
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OutputsDecoder;
@@ -12,23 +11,17 @@ import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableRingBuffer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Holds each frame with outputs, and each witness reply, until the gateway's durable state covers it. Frames leave in the
  * order of their arrival on all links of the shard, so the rest of the shard sees only a longer network delay.
  *
- * <p>A sync that outlasts the hold timeout closes the gate. The shard then has no link to any operator until a sync
- * completes, so clients and operators treat it as a gateway that is cut off.
+ * <p>A sync that outlasts the hold timeout closes the gate. The shard then has no link to any operator until syncs
+ * are quick again, so clients and operators treat it as a gateway that is cut off.
  */
 public final class ReleaseGate {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ReleaseGate.class);
     private static final int INITIAL_HELD_BYTES = 16 << 10;
     private static final int MAX_HELD_BYTES = 64 << 20;
-
-    /** A longer interval between polls is a pause of this process, and not of its disk. */
-    private static final long MAX_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
     /** What the durable state must cover before a frame is delivered. */
     private record Requirement(Watermark entry, ReleasedHash hash) {
@@ -39,39 +32,32 @@ public final class ReleaseGate {
 
     private record PendingReply(long version, Runnable sender) {}
 
-    private final int shardId;
     private final WatermarkStore store;
     private final Witness witness;
-    private final long syncTimeoutNs;
+    private final SyncMonitor syncMonitor;
     private final ArrayDeque<HeldFrame> heldFrames = new ArrayDeque<>();
     private final ExpandableRingBuffer heldBytes = new ExpandableRingBuffer(INITIAL_HELD_BYTES, MAX_HELD_BYTES, false);
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
     private final OutputsDecoder outputsDecoder = new OutputsDecoder();
     private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
-    private long syncedVersion;
-    private long lastPollNs;
-    private long stallNs;
 
     public ReleaseGate(int shardId, WatermarkStore store, long syncTimeoutMs, long nowNs) {
-        this.shardId = shardId;
         this.store = store;
         witness = new Witness(store);
-        syncTimeoutNs = MILLISECONDS.toNanos(syncTimeoutMs);
-        lastPollNs = nowNs;
+        syncMonitor = new SyncMonitor(shardId, store, syncTimeoutMs, nowNs);
     }
 
     Witness getWitness() {
         return witness;
     }
 
-    /** Returns for how long the gateway has awaited its present sync. */
     long getStallNs() {
-        return stallNs;
+        return syncMonitor.getStallNs();
     }
 
     boolean isClosed() {
-        return stallNs >= syncTimeoutNs;
+        return syncMonitor.isDiskFailed();
     }
 
     long getSyncedPosition() {
@@ -143,7 +129,8 @@ public final class ReleaseGate {
 
     /** Delivers the frames and sends the replies that are now covered, and returns their count. */
     public int poll(long nowNs) {
-        updateStall(nowNs);
+        syncMonitor.poll(nowNs);
+        long syncedVersion = store.getSyncedState().version();
         int workCount = 0;
         for (; !heldFrames.isEmpty() && isSynced(heldFrames.getFirst().requirement()); workCount++) {
             HeldFrame frame = heldFrames.removeFirst();
@@ -158,20 +145,5 @@ public final class ReleaseGate {
             pendingReplies.removeFirst().sender().run();
         }
         return workCount;
-    }
-
-    private void updateStall(long nowNs) {
-        boolean wasClosed = isClosed();
-        long version = store.getSyncedState().version();
-        boolean isStalled = version == syncedVersion && store.findUnsyncedState() != null;
-        stallNs = isStalled ? stallNs + Math.min(nowNs - lastPollNs, MAX_POLL_INTERVAL_NS) : 0;
-        syncedVersion = version;
-        lastPollNs = nowNs;
-        if (isClosed() && !wasClosed) {
-            LOGGER.warn(
-                    "shard={} stops serving, because the data directory's disk has not synced the watermark", shardId);
-        } else if (wasClosed && !isClosed()) {
-            LOGGER.info("shard={} serves again, because the watermark is synced", shardId);
-        }
     }
 }

@@ -13,6 +13,11 @@ public record WitnessState(long version, Watermark watermark, ReleasedHash hash,
     /** The records of earlier generations are dropped beyond this count. */
     public static final int MAX_GENERATION_COUNT = 32;
 
+    /** Returns the same content as a state that needs a sync. */
+    WitnessState incrementVersion() {
+        return new WitnessState(version + 1, watermark, hash, generations);
+    }
+
     boolean coversEntry(Watermark entry, ReleasedHash entryHash) {
         return !entry.isAfter(watermark) && hash.coversHash(entryHash);
     }

@@ -1,0 +1,73 @@
+package com.lucerna.exchange.gateway.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Times the gateway's syncs for one shard. The disk counts as failed from a sync that outlasts the timeout until several in a row
+ * are quick, so a disk that stays slow does not return after each sync. Meanwhile this requests syncs of its own.
+ */
+final class SyncMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SyncMonitor.class);
+    private static final int REQUIRED_QUICK_SYNC_COUNT = 3;
+
+    /** A longer interval between polls is a pause of this process, and not of its disk. */
+    private static final long MAX_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    private final int shardId;
+    private final WatermarkStore store;
+    private final long timeoutNs;
+    private long syncedVersion;
+    private long lastPollNs;
+    private long syncWaitNs;
+    private long stallNs;
+    private int quickSyncCount;
+
+    SyncMonitor(int shardId, WatermarkStore store, long timeoutMs, long nowNs) {
+        this.shardId = shardId;
+        this.store = store;
+        timeoutNs = MILLISECONDS.toNanos(timeoutMs);
+        lastPollNs = nowNs;
+    }
+
+    /** Returns for how long the gateway has awaited its present sync or, while the disk counts as failed, the first slow one. */
+    long getStallNs() {
+        return stallNs;
+    }
+
+    boolean isDiskFailed() {
+        return stallNs >= timeoutNs;
+    }
+
+    void poll(long nowNs) {
+        long elapsedNs = Math.min(nowNs - lastPollNs, MAX_POLL_INTERVAL_NS);
+        lastPollNs = nowNs;
+        long version = store.getSyncedState().version();
+        if (version != syncedVersion) {
+            syncedVersion = version;
+            // A frame waits for up to two syncs.
+            quickSyncCount = isDiskFailed() && syncWaitNs < timeoutNs / 2 ? quickSyncCount + 1 : 0;
+            syncWaitNs = 0;
+        } else if (store.findUnsyncedState() != null) {
+            syncWaitNs += elapsedNs;
+        }
+        if (!isDiskFailed()) {
+            stallNs = syncWaitNs;
+            if (isDiskFailed()) {
+                LOGGER.warn(
+                        "shard={} stops serving, because the data directory's disk has not synced the watermark",
+                        shardId);
+            }
+        } else if (quickSyncCount >= REQUIRED_QUICK_SYNC_COUNT) {
+            stallNs = 0;
+            LOGGER.info("shard={} serves again, because the watermark's syncs are quick", shardId);
+        } else {
+            stallNs += elapsedNs;
+            if (store.findUnsyncedState() == null) {
+                store.updateState(WitnessState::incrementVersion);
+            }
+        }
+    }
+}
