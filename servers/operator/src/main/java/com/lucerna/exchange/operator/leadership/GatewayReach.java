@@ -49,6 +49,11 @@ public final class GatewayReach {
             return probe.getSilenceNs(nowNs) >= ServingStatus.INTERVAL_NS;
         }
 
+        /** Returns whether the shard shows that it receives. One that answers no probes at all counts as receiving. */
+        public boolean isReceiving(long nowNs) {
+            return !probe.hasReply() || probe.getSilenceNs(nowNs) < ServingStatus.INTERVAL_NS * 3 / 2;
+        }
+
         public void recordControlReply() {
             lastControlReplyNs = clock.nanoTime();
         }

@@ -59,7 +59,8 @@ final class ShardWatchdog {
             backlogEndNs = nowNs + BACKLOG_NS;
         }
         for (Shard shard : shards) {
-            if (shard.isHeard && nowNs - backlogEndNs >= 0) {
+            // A shard that receives nothing still sends hellos, but serves no client.
+            if (shard.isHeard && nowNs - backlogEndNs >= 0 && (shard.reach == null || shard.reach.isReceiving(nowNs))) {
                 lastHeardNs = nowNs;
             }
             if (shard.isHeard || areAllHeard) {
