@@ -267,6 +267,7 @@
     <field name="archiveMode" id="46" type="ArchiveMode" sinceVersion="3"/>
     <field name="archiveIdMask" id="47" type="OptionalInt64" sinceVersion="3"/>
     <field name="archiveCoveredPosition" id="48" type="OptionalInt64" sinceVersion="3"/>
+    <field name="clusterTimeMs" id="50" type="OptionalInt64" sinceVersion="3" description="The median of the sender's cluster's clocks, without an unconfirmed step"/>
   </sbe:message>
   <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
        neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady

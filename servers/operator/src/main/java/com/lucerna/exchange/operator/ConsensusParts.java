@@ -111,7 +111,7 @@ final class ConsensusParts {
         logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), runtime.epochClock(), clock);
         replica = new Replica(spec, log, pipeline, snapshots, runtime.getWaker(AgentRole.ENGINE));
         gateways = new GatewayReach(spec.listShardIds().size(), spec.getElectionTimeoutNs(), clock);
-        candidates = new CandidateLinks(spec, log, replica, gateways, clock);
+        candidates = new CandidateLinks(spec, log, replica, gateways, logClock, clock);
         peerProtocol = new PeerProtocol(spec, this);
         raftEvents = new RaftEvents(spec, this);
         peers = new PeerLinks(spec, network, clock, peerProtocol, candidates);
@@ -157,7 +157,15 @@ final class ConsensusParts {
                 candidates.getArchivePin()::declareArchivesLost,
                 clock.nanoTime());
         candidateHealth = new CandidateHealth(
-                spec, raft, replica, restorer, snapshots, logSpace, sequencer.getStateMemory(), clock.nanoTime());
+                spec,
+                raft,
+                replica,
+                restorer,
+                snapshots,
+                logSpace,
+                sequencer.getStateMemory(),
+                logClock,
+                clock.nanoTime());
         importer = spec.sourceCluster() == null
                 ? null
                 : new LogImporter(

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.handoff;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
+import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.sequencer.StateMemory;
 import com.lucerna.exchange.operator.service.SnapshotService;
@@ -32,6 +33,8 @@ public final class CandidateHealth {
     private final SnapshotService snapshots;
     private final LogSpace logSpace;
     private final StateMemory memory;
+    private final LogClock logClock;
+    private final SourceClock sourceClock = new SourceClock();
     private final int[] peerMasks;
     private long sourcePosition;
     private long lastSourceProgressNs;
@@ -45,6 +48,7 @@ public final class CandidateHealth {
             SnapshotService snapshots,
             LogSpace logSpace,
             StateMemory memory,
+            LogClock logClock,
             long nowNs) {
         this.spec = spec;
         this.raft = raft;
@@ -53,6 +57,7 @@ public final class CandidateHealth {
         this.snapshots = snapshots;
         this.logSpace = logSpace;
         this.memory = memory;
+        this.logClock = logClock;
         peerMasks = new int[spec.getOperatorCount()];
         Arrays.fill(peerMasks, ReadinessDefect.NO_STATE.bit);
         lastSourceProgressNs = nowNs;
@@ -78,6 +83,16 @@ public final class CandidateHealth {
         sourcePosition = position;
     }
 
+    /** Records the cluster time of blue's leader. */
+    void recordSourceTime(long timeMs) {
+        sourceClock.recordTime(timeMs, logClock.getMonotonicMs());
+    }
+
+    private boolean hasWrongTime() {
+        return !replica.getControlEntries().isActivated()
+                && sourceClock.differsFrom(logClock.getClusterTimeMs(), logClock.getMonotonicMs());
+    }
+
     /** Returns for how long blue may have advanced without this operator's knowledge. */
     long getUnobservedNs(long nowNs) {
         return Math.max(0, nowNs - lastSourceProgressNs - MAX_SOURCE_SILENCE_NS);
@@ -97,6 +112,7 @@ public final class CandidateHealth {
                 | ReadinessDefect.DIVERGED.toMask(hasDiverged())
                 | ReadinessDefect.LOG_SPACE.toMask(logSpace.isTooSmallForTakeover())
                 | ReadinessDefect.STATE_MEMORY.toMask(memory.hasPressure())
+                | ReadinessDefect.CLOCK.toMask(hasWrongTime())
                 | ReadinessDefect.SNAPSHOT_VOLUME.toMask(!snapshots.canSaveSnapshot());
     }
 

@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.HandoffPlan;
@@ -59,6 +60,7 @@ public final class CandidateLinks extends FrameListener {
     private final Replica replica;
     private final ExecutionProgress executionProgress;
     private final GatewayReach gateways;
+    private final LogClock logClock;
     private final NanoClock clock;
     private final long timeoutNs;
     private final int sourceGeneration;
@@ -75,11 +77,18 @@ public final class CandidateLinks extends FrameListener {
     private long noticeIndex;
     private @Nullable CandidateProgress witnessReport;
 
-    public CandidateLinks(OperatorSpec spec, RaftLog log, Replica replica, GatewayReach gateways, NanoClock clock) {
+    public CandidateLinks(
+            OperatorSpec spec,
+            RaftLog log,
+            Replica replica,
+            GatewayReach gateways,
+            LogClock logClock,
+            NanoClock clock) {
         this.log = log;
         this.replica = replica;
         this.executionProgress = replica.getProgress();
         this.gateways = gateways;
+        this.logClock = logClock;
         this.clock = clock;
         sourceGeneration = spec.cluster().sourceGeneration();
         timeoutNs = 3 * TimeUnit.MILLISECONDS.toNanos(spec.getLinkTimeoutMs());
@@ -127,6 +136,7 @@ public final class CandidateLinks extends FrameListener {
                         .archivedTimeMs(archives.archivedTimeMs())
                         .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
                         .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
+                        .clusterTimeMs(logClock.getClusterTimeMs())
                         .isLeader(FrameWriter.toFlag(isLeader))
                         .reachedShardCount(gateways.getStableCount())
                         .noticeTerm(noticeTerm)

@@ -379,6 +379,8 @@ public final class LogImporter implements OperatorLink.Handler {
                 source.isLeader = status.isLeader() == Flag.YES;
                 if (source.isLeader) {
                     reporter.setSourceShardCount(status.reachedShardCount());
+                    health.recordSourceTime(
+                            status.clusterTimeMs() != 0 ? status.clusterTimeMs() : status.verifiedTimeMs());
                 }
                 sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
                 health.recordSourcePosition(getHighestSourcePosition(), clock.nanoTime());

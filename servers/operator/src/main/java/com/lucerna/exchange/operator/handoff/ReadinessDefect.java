@@ -7,7 +7,8 @@ public enum ReadinessDefect {
     LOG_SPACE(4, "is short of log space"),
     SNAPSHOT_VOLUME(8, "cannot save a snapshot"),
     IMPORT_STALLED(16, "hears of no new entry of the old cluster"),
-    STATE_MEMORY(32, "would refuse orders, because its state is above 75% of max_state_bytes");
+    STATE_MEMORY(32, "would refuse orders, because its state is above 75% of max_state_bytes"),
+    CLOCK(64, "has a cluster time that differs from the old cluster's by over 1 s");
 
     final int bit;
     final String description;

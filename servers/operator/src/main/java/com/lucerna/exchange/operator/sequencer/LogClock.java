@@ -45,6 +45,9 @@ public final class LogClock {
     private boolean isMedianDisputed;
 
     private boolean isDisputeLogged = true;
+    /** Whether the own clock has been compared with those of peers that form a majority. */
+    private boolean isStartCompared;
+
     private long earliestOffsetMs;
     private long latestOffsetMs;
 
@@ -75,6 +78,13 @@ public final class LogClock {
     public void recordPeerTime(int peerId, long confirmedTimeMs, long stepMs, long maxAgeMs) {
         recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
         recordTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
+        if (!isStartCompared && confirmedClock.getKnownCount() - 1 > sampleMonotonicTimesMs.length / 2) {
+            // This operator may have started during a step. Otherwise a rolling restart would confirm that at once.
+            isStartCompared = true;
+            long medianMs = confirmedClock.selectTimeMs(getConfirmedTimeMs(), getMonotonicMs(), /* logTimeMs= */ 0);
+            stepFilter.assumeStepFrom(medianMs, getMonotonicMs());
+            recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
+        }
     }
 
     private void recordTime(int id, long confirmedTimeMs, long stepMs, long maxAgeMs) {
@@ -126,12 +136,16 @@ public final class LogClock {
                 && slewMonotonicMs >= stepFilter.getLastStepMonotonicMs() + RESAMPLING_MS;
     }
 
+    /** Returns the median of the operators' clocks, without an unconfirmed step. */
+    public long getClusterTimeMs() {
+        return confirmedClock.clampToLowerMedianMs(getConfirmedTimeMs(), getMonotonicMs());
+    }
+
     /** Returns how far this operator's wall clock is ahead of the median, or of the log if that is later. */
     public long getClockOffsetMs() {
         long monotonicMs = getMonotonicMs();
         long wallTimeMs = wallClock.time();
-        long medianMs =
-                confirmedClock.clampToLowerMedianMs(stepFilter.filterTime(wallTimeMs, monotonicMs), monotonicMs);
+        long medianMs = getClusterTimeMs();
         return wallTimeMs - Math.max(medianMs, computeSlewedTime(medianMs, monotonicMs) / PERCENT);
     }
 
@@ -147,7 +161,7 @@ public final class LogClock {
         return Math.abs(offsetMs) <= MAX_SKEW_MS ? 0 : offsetMs;
     }
 
-    private long getMonotonicMs() {
+    public long getMonotonicMs() {
         return Math.floorDiv(monotonicClock.nanoTime(), TimeUnit.MILLISECONDS.toNanos(1));
     }
 

@@ -13,6 +13,9 @@ final class MedianClock {
     /** Two clocks drift apart by at most 1 ms in this time. */
     private static final long DRIFT_INTERVAL_MS = 1_000;
 
+    /** A running peer sends its time every 50 ms. */
+    private static final long STALE_SAMPLE_MS = 10_000;
+
     private final long[] minOffsetsMs;
     private final long[] maxOffsetsMs;
     private final long[] sampleTimesMs;
@@ -48,6 +51,30 @@ final class MedianClock {
         minOffsetsMs[operatorId] = minOffsetMs;
         maxOffsetsMs[operatorId] = maxOffsetMs;
         sampleTimesMs[operatorId] = monotonicMs;
+        sortOffsets();
+        dropOutvotedStaleSamples(monotonicMs);
+    }
+
+    /** A stopped operator's last sample can help to outvote a wrong clock, but a wrong one would vote with it. */
+    private void dropOutvotedStaleSamples(long monotonicMs) {
+        for (int id = 0; id < minOffsetsMs.length; id++) {
+            if (minOffsetsMs[id] != UNKNOWN
+                    && monotonicMs - sampleTimesMs[id] > STALE_SAMPLE_MS
+                    && (maxOffsetsMs[id] < sortedMinOffsetsMs[(knownCount - 1) / 2] - TOLERANCE_MS
+                            || minOffsetsMs[id] > sortedMaxOffsetsMs[knownCount / 2] + TOLERANCE_MS)) {
+                minOffsetsMs[id] = UNKNOWN;
+                maxOffsetsMs[id] = UNKNOWN;
+                knownCount--;
+                sortOffsets();
+            }
+        }
+    }
+
+    int getKnownCount() {
+        return knownCount;
+    }
+
+    private void sortOffsets() {
         copySorted(minOffsetsMs, sortedMinOffsetsMs);
         copySorted(maxOffsetsMs, sortedMaxOffsetsMs);
     }

@@ -38,6 +38,14 @@ final class StepFilter {
         return monotonicMs + confirmedOffsetMs;
     }
 
+    /** Counts the wall clock's difference from {@code timeMs} as a step that happens now, unless it is too small for one. */
+    void assumeStepFrom(long timeMs, long monotonicMs) {
+        if (Math.abs(latestOffsetMs - (timeMs - monotonicMs)) >= MIN_STEP_MS && getStepMs() == 0) {
+            confirmedOffsetMs = timeMs - monotonicMs;
+            lastStepMonotonicMs = monotonicMs;
+        }
+    }
+
     /** Returns the step that the last {@link #filterTime} omitted. */
     long getStepMs() {
         return latestOffsetMs - confirmedOffsetMs;

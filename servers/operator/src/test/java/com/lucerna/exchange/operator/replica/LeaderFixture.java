@@ -132,7 +132,8 @@ public final class LeaderFixture implements AutoCloseable {
         var metrics = new Metrics();
         gateways = new GatewayReach(1, spec.getElectionTimeoutNs(), clock);
         replica = new Replica(spec, log, pipeline, snapshots, () -> {});
-        candidates = new CandidateLinks(spec, log, replica, gateways, clock);
+        logClock = new LogClock(0, 3, this::getTimeMs, clock);
+        candidates = new CandidateLinks(spec, log, replica, gateways, logClock, clock);
         var peers = new PeerLinks(
                 spec,
                 createStub(Network.class, Map.of()),
@@ -143,7 +144,6 @@ public final class LeaderFixture implements AutoCloseable {
         appender = new LogAppender(spec, raft, replica, metrics);
         coordinator = new HandoffCoordinator(
                 spec.settings(), raft, replica, appender, candidates, registry, snapshots, clock);
-        logClock = new LogClock(0, 3, this::getTimeMs, clock);
         logClock.recordPeerTime(1, getTimeMs(), 0, 0);
         long logBudgetBytes = logFreeBytes;
         sequencer = new Sequencer(

@@ -187,6 +187,48 @@ class LogClockTest {
         assertThat(clock.hasCurrentMajority()).isFalse();
     }
 
+    @Test
+    void wrongClockOfAStoppedOperatorDoesNotJoinALaterWrongClock() {
+        clock.recordPeerTime(2, TRUE_TIME_MS + 3_600_000, 0, 0);
+        runWithOnePeer(/* peerErrorMs= */ 0, 11_000);
+        runWithOnePeer(/* peerErrorMs= */ 3_600_000, 1_000);
+    }
+
+    @Test
+    void rightClockOfAStoppedOperatorStillOutvotesAWrongClock() {
+        clock.recordPeerTime(2, TRUE_TIME_MS, 0, 0);
+        runWithOnePeer(/* peerErrorMs= */ 0, 60_000);
+        elapsedMs += 30_000;
+        clock.recordPeerTime(1, TRUE_TIME_MS + elapsedMs - 20_000, 0, 0);
+
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + 60_000)).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        assertOffsets(0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3600000", "-3600000"})
+    void operatorThatStartsDuringAStepConfirmsItOnlyAfterItHasLasted(long stepMs) {
+        ownErrorMs = stepMs;
+        clock = startClock();
+        clock.recordPeerTime(1, TRUE_TIME_MS, stepMs, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS, stepMs, 0);
+
+        elapsedMs = 35_999;
+        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        assertThat(clock.getStepMs()).isEqualTo(stepMs);
+        elapsedMs++;
+        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs + stepMs);
+    }
+
+    /** Asserts that log time is the true time throughout. */
+    private void runWithOnePeer(long peerErrorMs, long durationMs) {
+        for (long endMs = elapsedMs + durationMs; elapsedMs < endMs; elapsedMs += 100) {
+            clock.recordPeerTime(1, TRUE_TIME_MS + elapsedMs + peerErrorMs, 0, 0);
+            assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + elapsedMs - 100)).isEqualTo(TRUE_TIME_MS + elapsedMs);
+            assertOffsets(0, 0);
+        }
+    }
+
     /** Delivers the right time from both peers, over links with {@code delayMs} in each direction. */
     private void receiveDelayedTimes(long delayMs) {
         clock.recordPeerTime(1, TRUE_TIME_MS + elapsedMs - delayMs, 0, 2 * delayMs + 50);

@@ -70,6 +70,7 @@ class StateMemoryTest {
                 snapshots,
                 new LogSpace(() -> 1L << 33, () -> 1L << 33, 1L << 33),
                 fixture.sequencer.getStateMemory(),
+                fixture.logClock,
                 fixture.nowNs);
         health.recordPeerMask(1, 0);
         health.recordPeerMask(2, 0);

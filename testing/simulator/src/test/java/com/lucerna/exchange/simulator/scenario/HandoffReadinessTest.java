@@ -69,6 +69,21 @@ class HandoffReadinessTest {
         });
     }
 
+    @ParameterizedTest(name = "offsetMs={0} on operatorCount={1}")
+    @CsvSource({"3600000, 3, false", "3000, 2, false", "-3600000, 2, false", "3600000, 1, true", "500, 3, true"})
+    void greenTakesOverOnlyIfItsTimeAgreesWithBlues(long offsetMs, int operatorCount, boolean isCommitExpected) {
+        assertPasses(3, 1_000, simulation -> {
+            simulation.workload.setTrading(true);
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.green.listHosts().stream().limit(operatorCount).forEach(host -> host.setClockOffsetMs(offsetMs));
+            upgrade.startGreen();
+            simulation.environment.checks().gaps.restartMeasurement();
+            upgrade.announce();
+
+            assertOutcome(simulation, upgrade, isCommitExpected, List.of());
+        });
+    }
+
     @Test
     void greenRemembersADivergenceAcrossARestart() {
         assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
