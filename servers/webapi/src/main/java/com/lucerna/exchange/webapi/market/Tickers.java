@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -28,6 +29,10 @@ final class Tickers {
     /** The feed has every fill from this minute on; 0 until a backfill has read the log time after the last gap. */
     private long completeFromMs;
 
+    /** The time of the feed's last fill before the gaps that the present backfill covers. */
+    private long missingFromMs;
+
+    private long lastFillTimeMs;
     private boolean isBackfilling;
 
     Tickers(AsyncSession session, MarketCatalog catalog) {
@@ -40,6 +45,7 @@ final class Tickers {
     }
 
     void addFill(FillEventDecoder fill) {
+        lastFillTimeMs = fill.timeMs();
         if (fill.kind() != FillKind.DELEVERAGE) {
             getStatistics(fill.marketId()).addTrade(fill.tradeId(), fill.timeMs(), fill.priceTicks(), fill.lots());
         }
@@ -48,7 +54,9 @@ final class Tickers {
     /** Reads the past minutes now, and again each minute until a backfill has covered the present one. */
     void startBackfill() {
         completeFromMs = 0;
+        statistics.values().forEach(TradeStatistics::forgetLastTrade);
         if (!isBackfilling) {
+            missingFromMs = lastFillTimeMs;
             isBackfilling = true;
             runBackfill();
         }
@@ -88,8 +96,17 @@ final class Tickers {
         session.scheduleTask(PAGE_INTERVAL_MS, () -> delay.complete(true));
         return delay.thenCompose(_ -> query.readPage(session)).thenCompose(page -> {
             page.rows().forEach(getStatistics(marketId)::replaceMinute);
+            page.gaps().forEach(gap -> excludeGap(getStatistics(marketId), gap));
             HistoryQuery<Candle> nextQuery = page.nextQuery();
             return nextQuery == null ? delay : readCandles(marketId, nextQuery);
         });
+    }
+
+    /** A ticker never spans a period that both the archive and the feed lack. */
+    private void excludeGap(TradeStatistics market, HistoryPage.Gap gap) {
+        long endMs = Math.min(gap.toTimeMs() + 1, completeFromMs);
+        if (Math.max(gap.fromTimeMs(), missingFromMs) < endMs) {
+            market.limitWindow(endMs);
+        }
     }
 }

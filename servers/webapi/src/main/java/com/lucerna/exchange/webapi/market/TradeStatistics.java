@@ -44,7 +44,12 @@ final class TradeStatistics {
 
     private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
     private long lastTradeId;
+
+    /** 0 while the last trade may be one that the feed has not brought. */
     private long lastLots;
+
+    /** Some trades before this time are unknown, so no earlier bucket counts. */
+    private long startMs;
 
     /** Ignores a trade that it has seen, because each has two fills and a resumed feed repeats some. */
     void addTrade(long tradeId, long timeMs, long priceTicks, long lots) {
@@ -60,6 +65,19 @@ final class TradeStatistics {
         }
     }
 
+    void forgetLastTrade() {
+        lastLots = 0;
+    }
+
+    /** Starts the window no earlier than {@code timeMs}. */
+    void limitWindow(long timeMs) {
+        startMs = Math.max(startMs, timeMs);
+    }
+
+    private long getWindowStartMs(long nowMs) {
+        return Math.max(startMs, nowMs - WINDOW_MS);
+    }
+
     /** Takes the archive's candle of a minute that has ended, unless the feed has brought more of its trades. */
     void replaceMinute(Candle candle) {
         var bucket = new Bucket(candle.openTicks(), true);
@@ -72,7 +90,7 @@ final class TradeStatistics {
     }
 
     Bucket sumBuckets(long nowMs, long lastTicks) {
-        NavigableMap<Long, Bucket> window = buckets.tailMap(nowMs - WINDOW_MS, true);
+        NavigableMap<Long, Bucket> window = buckets.tailMap(getWindowStartMs(nowMs), true);
         var total =
                 new Bucket(window.isEmpty() ? lastTicks : window.firstEntry().getValue().openTicks, true);
         total.add(lastTicks, lastTicks, 0, 0, 0);
@@ -97,7 +115,7 @@ final class TradeStatistics {
                 .put("priceChange", market.formatPrice(lastTicks - openTicks))
                 .put("volume", market.formatQuantity(total.lots))
                 .put("quoteVolume", turnover.toPlainString())
-                .put("openTime", Objects.requireNonNullElse(buckets.ceilingKey(nowMs - WINDOW_MS), nowMs))
+                .put("openTime", Objects.requireNonNullElse(buckets.ceilingKey(getWindowStartMs(nowMs)), nowMs))
                 .put("closeTime", nowMs)
                 .put("count", total.tradeCount);
         if (openTicks > 0) {
@@ -109,10 +127,12 @@ final class TradeStatistics {
         }
         if (total.lots > 0) {
             ticker.put(
-                            "weightedAvgPrice",
-                            turnover.divide(market.getParameters().toQuantity(total.lots), MathContext.DECIMAL64)
-                                    .toPlainString())
-                    .put("lastQty", market.formatQuantity(lastLots));
+                    "weightedAvgPrice",
+                    turnover.divide(market.getParameters().toQuantity(total.lots), MathContext.DECIMAL64)
+                            .toPlainString());
+        }
+        if (total.lots > 0 && lastLots > 0) {
+            ticker.put("lastQty", market.formatQuantity(lastLots));
         }
         return ticker;
     }

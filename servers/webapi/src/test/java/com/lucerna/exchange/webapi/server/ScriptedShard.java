@@ -103,12 +103,20 @@ final class ScriptedShard implements LinkListener {
 
     /** Sends the event that {@code encoder} writes for the account's next sequence number. */
     void publishAccountEvent(BiFunction<MessageWriter, Long, MessageEncoderFlyweight> encoder) {
+        publishEvent(FeedKind.ACCOUNT, encoder);
+    }
+
+    void publishEvent(FeedKind feed, BiFunction<MessageWriter, Long, MessageEncoderFlyweight> encoder) {
         var eventWriter = new MessageWriter();
         int length = MessageWriter.getMessageLength(encoder.apply(eventWriter, ++sequence));
         eventWriter.getBuffer().checkLimit(length);
-        Link link = linksByFeed.get(FeedKind.ACCOUNT);
+        Link link = linksByFeed.get(feed);
         link.send(eventWriter.getBuffer(), 0, length);
         link.flush();
+    }
+
+    void reportGap(FeedKind feed) {
+        sendStatus(linksByFeed.get(feed), feed, SubscriptionStatus.GAP);
     }
 
     void rejectSubscription(FeedKind feed) {
