@@ -12,10 +12,16 @@ final class EventBacklogs {
     /** The time of a duty cycle after which frames are queued, and the least time that their delivery gets. */
     private static final int SLICE_MS = 10;
 
+    /** The listeners may take this multiple of the time of the thread's other work, so that they keep up beside it. */
+    private static final int LISTENER_WEIGHT = 9;
+
+    /** Limits that multiple, well below the default {@code responseTimeoutMs}. */
+    private static final int MAX_WEIGHTED_SLICE_MS = 1_000;
+
     /** Holds the longest replay that an operator sends by default. Beyond it, a socket is read no faster than its listener. */
     private static final int MAX_QUEUED_BYTES = 64 << 20;
 
-    /** A socket that yields this much in one duty cycle probably has more, so its listener waits for the next cycle. */
+    /** Sockets that yield this much in one duty cycle probably have more, so reading goes on for up to {@link #SLICE_MS}. */
     private static final int BURST_BYTES = 8 << 10;
 
     @FunctionalInterface
@@ -28,8 +34,6 @@ final class EventBacklogs {
         private final FrameHandler handler;
         private final ArrayDeque<byte[]> frames = new ArrayDeque<>(0);
         private boolean isScheduled;
-        private long lastAddCycleNumber;
-        private long cycleBytes;
 
         private Backlog(FrameHandler handler) {
             this.handler = handler;
@@ -45,8 +49,7 @@ final class EventBacklogs {
             buffer.getBytes(offset, frame);
             frames.add(frame);
             queuedBytes += length;
-            cycleBytes = (lastAddCycleNumber == cycleNumber ? cycleBytes : 0) + length;
-            lastAddCycleNumber = cycleNumber;
+            cycleBytes += length;
             if (!isScheduled) {
                 isScheduled = true;
                 scheduledBacklogs.add(this);
@@ -62,10 +65,6 @@ final class EventBacklogs {
             frames.clear();
         }
 
-        private boolean isReadingBurst() {
-            return lastAddCycleNumber == cycleNumber && cycleBytes >= BURST_BYTES;
-        }
-
         private void deliverFirstFrame() {
             byte[] frame = frames.remove();
             queuedBytes -= frame.length;
@@ -76,7 +75,8 @@ final class EventBacklogs {
     private final SessionGroup group;
     private final ArrayDeque<Backlog> scheduledBacklogs = new ArrayDeque<>();
     private long queuedBytes;
-    private long cycleNumber;
+    private long cycleBytes;
+    private long lastSliceEndMs;
 
     EventBacklogs(SessionGroup group) {
         this.group = group;
@@ -86,28 +86,31 @@ final class EventBacklogs {
         return new Backlog(handler);
     }
 
-    /** Delivers frames of each backlog in turn, for as long as the duty cycle has taken so far. Returns 1 if there were any. */
+    /** Delivers frames of each backlog in turn, for one slice of time. Returns 1 if there were any. */
     int deliverFrames() {
         if (scheduledBacklogs.isEmpty()) {
+            lastSliceEndMs = group.getNowMs();
             return 0;
         }
         long startMs = group.readClockMs();
-        long endMs = startMs + Math.max(SLICE_MS, startMs - group.getNowMs());
-        int skippedCount = 0;
-        while (skippedCount < scheduledBacklogs.size() && group.readClockMs() < endMs) {
+        long otherWorkMs = startMs - lastSliceEndMs;
+        boolean isReadingBurst = cycleBytes >= BURST_BYTES && otherWorkMs < SLICE_MS;
+        cycleBytes = 0;
+        if (isReadingBurst) {
+            return 1;
+        }
+        long sliceMs =
+                Math.max(otherWorkMs, Math.clamp(LISTENER_WEIGHT * otherWorkMs, SLICE_MS, MAX_WEIGHTED_SLICE_MS));
+        lastSliceEndMs = startMs;
+        while (!scheduledBacklogs.isEmpty() && lastSliceEndMs - startMs < sliceMs) {
             Backlog backlog = scheduledBacklogs.remove();
             backlog.isScheduled = !backlog.frames.isEmpty();
             if (backlog.isScheduled) {
                 scheduledBacklogs.add(backlog);
-                if (backlog.isReadingBurst()) {
-                    skippedCount++;
-                } else {
-                    skippedCount = 0;
-                    backlog.deliverFirstFrame();
-                }
+                backlog.deliverFirstFrame();
             }
+            lastSliceEndMs = group.readClockMs();
         }
-        cycleNumber++;
         return 1;
     }
 }

@@ -20,6 +20,8 @@ import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An {@code ACCOUNT} replay on the trading connection, to a listener that takes 10 s for it. */
 final class SlowListenerTest {
@@ -44,7 +46,7 @@ final class SlowListenerTest {
     void resultOvertakesTheReplayAndTheGatewayIsKept() {
         CompletableFuture<CommandResult> outcome = submitCancel();
         link.deliver(new ResultEncoder(), result -> result.sequence(1));
-        fixture.advanceTime(100);
+        fixture.advanceTime(300);
         assertThat(outcome).isCompleted();
 
         fixture.advanceTime(12_000);
@@ -98,6 +100,25 @@ final class SlowListenerTest {
         fixture.advanceTime(12_000);
 
         assertThat(fixture.notifications).hasSize(eventCount);
+    }
+
+    /** Events arrive at 700 a second, so the listener needs 70% of the thread, whose duty cycles are long. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 50, 200})
+    void keepsUpBesideOtherWorkOfTheThread(int workMs) {
+        fixture.advanceTime(12_000);
+        long startMs = fixture.getNowMs();
+        long lastSequence = EVENT_COUNT;
+        fixture.network.maxEventsPerPoll = Integer.MAX_VALUE;
+        while (fixture.getNowMs() - startMs < 30_000) {
+            fixture.pauseThread(workMs);
+            long dueSequence = EVENT_COUNT + (fixture.getNowMs() - startMs) * 7 / 10;
+            deliverEvents(link, lastSequence + 1, dueSequence);
+            lastSequence = dueSequence;
+            fixture.advanceTime(1);
+        }
+
+        assertThat(fixture.notifications.size()).isEqualTo(lastSequence);
     }
 
     /** Such a gateway may not hear the client. */
