@@ -27,6 +27,8 @@ final class ConfirmingRoutes implements Routes {
     private final OperatorHistories histories;
     private final RegistryRoutes routes;
 
+    private record ReadQueue(Object source) {}
+
     ConfirmingRoutes(SqliteRegistry registry, JournalConfirmation confirmation, ReceiptQuorum quorum) {
         this.registry = registry;
         this.confirmation = confirmation;
@@ -81,6 +83,13 @@ final class ConfirmingRoutes implements Routes {
             default -> {}
         }
         return routes.handleRequest(method, uri, body);
+    }
+
+    /** An operator's write waits behind the traders' transfers, which wait for its receipts. So its other requests have their own queue. */
+    @Override
+    public Object selectQueue(Object source, String method, String uri) {
+        boolean isReadOnly = method.equals("GET") || uri.startsWith("/v1/receipts");
+        return isReadOnly && findOperator(source).isPresent() ? new ReadQueue(source) : source;
     }
 
     /** The status is 503, because a 4xx would also deny the effect of an earlier attempt whose outcome is unknown. */

@@ -131,7 +131,7 @@ final class JournalConfirmation {
         return stage.compareTo(requiredStage) >= 0;
     }
 
-    /** Throws unless the stage is reached. An operator's request must not wait, because its evidence queues behind it. */
+    /** Throws unless the stage is reached. An operator's request does not wait, because the operator repeats it. */
     void requireStage(Stage requiredStage, boolean canWait) {
         if (!waitForEvidence(() -> hasReached(requiredStage), canWait)) {
             throw new RegistryUnavailableException(describeMissingEvidence());

@@ -24,7 +24,7 @@ import org.agrona.concurrent.NanoClock;
 final class ReceiptQuorum {
     /** Clients allow 30 s for a change, of which the wait for the operators after a start may take 15 s. */
     static final Duration COVERAGE_TIMEOUT = Duration.ofSeconds(10);
-    /** An operator renews its receipt every 200 ms, except while the registry executes its upload of a checkpoint. */
+    /** An operator renews its receipt every 200 ms. A shorter pause of a majority delays transfers, and refuses none. */
     private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final SqliteRegistry registry;

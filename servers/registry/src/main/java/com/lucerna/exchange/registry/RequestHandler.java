@@ -124,7 +124,8 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
 
     private void startAnswer(ChannelHandlerContext context, HttpRequest head, RequestBody content) {
         cancelTimeout();
-        answer = scheduler.scheduleRequest(source, () -> answerRequest(head, content));
+        answer = scheduler.scheduleRequest(
+                routes.selectQueue(source, head.method().name(), head.uri()), () -> answerRequest(head, content));
         answer.thenCompose(Function.identity())
                 .whenCompleteAsync(
                         (response, failure) -> {

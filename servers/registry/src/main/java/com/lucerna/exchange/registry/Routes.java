@@ -13,6 +13,11 @@ interface Routes {
         return handleRequest(method, uri, body);
     }
 
+    /** Returns the key of the queue in which a request of {@code source} waits for the earlier ones. */
+    default Object selectQueue(Object source, String method, String uri) {
+        return source;
+    }
+
     /** Returns whether {@code source}, which is a certificate's subject or an address, may send requests. */
     default boolean isAuthorized(Object source) {
         return true;

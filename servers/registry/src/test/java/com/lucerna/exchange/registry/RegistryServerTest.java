@@ -17,10 +17,14 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.registry.journal.FileJournal;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryTls;
@@ -43,6 +47,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -112,6 +117,39 @@ class RegistryServerTest {
 
         deferred.completeExceptionally(new RegistryUnavailableException("no receipts"));
         assertThatThrownBy(funding::join).hasMessageContaining("status=503: no receipts");
+    }
+
+    @Test
+    void blockedWriteOfAnOperatorDelaysNeitherItsReceiptsNorItsReads() {
+        var hasArrived = new CompletableFuture<Void>();
+        var isReleased = new CompletableFuture<Void>();
+        var isStarted = new AtomicBoolean();
+        var mirror = new InterceptedJournal(new MemoryJournal(GENESIS.exchangeId()), append -> {
+            if (isStarted.get() && hasArrived.complete(null)) {
+                isReleased.join();
+            }
+            append.run();
+        });
+        var blocking =
+                new SqliteRegistry(new MirroredJournal(new MemoryJournal(GENESIS.exchangeId()), mirror), GENESIS);
+        resources.add(blocking);
+        blocking.catchUp();
+        isStarted.set(true);
+        var confirmation = new JournalConfirmation(blocking, GENESIS.walletMasterSecret(), () -> 0);
+        confirmation.markNewJournal();
+        var routes = new ConfirmingRoutes(
+                blocking, confirmation, new ReceiptQuorum(blocking, () -> 0, ReceiptQuorum.COVERAGE_TIMEOUT));
+        HttpRegistry client = createOperatorClient(startServer(routes, Role.REGISTRY, "127.0.0.1", new UploadBudget()));
+        var write = CompletableFuture.runAsync(() -> client.postKeyChanges(new KeyChanges(9, List.of())));
+        try {
+            CompletableFuture.anyOf(hasArrived, write).join();
+
+            assertThat(client.getDeposits(0, 1)).isEmpty();
+            assertThat(client.renewReceipt(JournalReceipt.NONE).entryCount()).isEqualTo(1);
+        } finally {
+            isReleased.complete(null);
+        }
+        write.join();
     }
 
     @Test
