@@ -48,6 +48,9 @@ public final class LogClock {
     /** Whether the own clock has been compared with those of peers that form a majority. */
     private boolean isStartCompared;
 
+    /** How far log time is ahead of the confirmed time, as the offsets report it. */
+    private long leadMs;
+
     private long earliestOffsetMs;
     private long latestOffsetMs;
 
@@ -109,8 +112,11 @@ public final class LogClock {
         slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs, monotonicMs));
         slewMonotonicMs = monotonicMs;
         long timeMs = Math.max(confirmedMs, slewedTime / PERCENT);
-        earliestOffsetMs = ignoreSkew(Math.min(confirmedMs, steppedMs) - timeMs);
-        latestOffsetMs = ignoreSkew(Math.max(isMedianDisputed ? upperMedianMs : confirmedMs, steppedMs) - timeMs);
+        // A lead that has been logged stays logged until it is gone. Dropping it earlier would count as elapsed time.
+        leadMs = leadMs > 0 ? timeMs - confirmedMs : ignoreSkew(timeMs - confirmedMs);
+        earliestOffsetMs = ignoreSkew(Math.min(confirmedMs, steppedMs) - confirmedMs) - leadMs;
+        latestOffsetMs =
+                ignoreSkew(Math.max(isMedianDisputed ? upperMedianMs : confirmedMs, steppedMs) - confirmedMs) - leadMs;
         return timeMs;
     }
 

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 final class StepFilter {
     private static final long MAX_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(10);
     private static final long MIN_CONFIRMATION_MS = TimeUnit.SECONDS.toMillis(5);
-    private static final long MIN_STEP_MS = 1_000;
+    /** Below the documented 1 s, because a step of exactly that size measures less after rounding. */
+    private static final long MIN_STEP_MS = 900;
 
     /** Log time needs longer to recover from a larger wrong step, so such a step must last longer. */
     private static final long CONFIRMATION_DIVISOR = 100;
@@ -26,13 +27,15 @@ final class StepFilter {
     /** Returns the wall time without an unconfirmed step. */
     long filterTime(long wallTimeMs, long monotonicMs) {
         long offsetMs = wallTimeMs - monotonicMs;
+        // A pending step must not be confirmed because its measurement falls just below the threshold.
+        long minStepMs = getStepMs() == 0 ? MIN_STEP_MS : MIN_STEP_MS / 2;
         if (Math.abs(offsetMs - latestOffsetMs) >= MIN_STEP_MS) {
             lastStepMonotonicMs = monotonicMs;
         }
         latestOffsetMs = offsetMs;
         long stepMs = Math.abs(getStepMs());
         long confirmationMs = Math.clamp(stepMs / CONFIRMATION_DIVISOR, MIN_CONFIRMATION_MS, MAX_CONFIRMATION_MS);
-        if (stepMs < MIN_STEP_MS || monotonicMs >= lastStepMonotonicMs + confirmationMs) {
+        if (stepMs < minStepMs || monotonicMs >= lastStepMonotonicMs + confirmationMs) {
             confirmedOffsetMs = offsetMs;
         }
         return monotonicMs + confirmedOffsetMs;

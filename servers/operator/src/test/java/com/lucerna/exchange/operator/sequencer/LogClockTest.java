@@ -91,9 +91,10 @@ class LogClockTest {
         assertThat(clock.getClockOffsetMs()).isEqualTo(1_000 - DAY_MS);
         elapsedMs = 2 * DAY_MS;
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + DAY_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs + 250);
-        assertOffsets(0, 0);
+        assertOffsets(-250, -250);
         elapsedMs += 25_000;
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + DAY_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        assertOffsets(0, 0);
         assertThat(clock.getClockOffsetMs()).isZero();
     }
 
@@ -218,6 +219,28 @@ class LogClockTest {
         assertThat(clock.getStepMs()).isEqualTo(stepMs);
         elapsedMs++;
         assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs + stepMs);
+    }
+
+    /** Both clocks are truncated to milliseconds, so a step measures 1 ms less at some times. */
+    @ParameterizedTest
+    @CsvSource({"1000, 999", "999, 1000", "-1000, -999", "-999, -1000", "900, 899"})
+    void stepOfOneSecondIsUnconfirmedHoweverItIsRounded(long firstStepMs, long secondStepMs) {
+        for (long stepMs : new long[] {firstStepMs, secondStepMs, 0}) {
+            ownErrorMs = stepMs;
+            elapsedMs += 100;
+            assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
+            assertThat(clock.getStepMs()).isEqualTo(stepMs);
+        }
+    }
+
+    @Test
+    void latestTimeDoesNotJumpWhileLogTimeLosesItsLead() {
+        long timeMs = TRUE_TIME_MS + 2_000;
+        for (; elapsedMs < 40_000; elapsedMs += 50) {
+            timeMs = exchangeTimes(timeMs);
+            assertThat(timeMs + clock.getLatestOffsetMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        }
+        assertOffsets(0, 0);
     }
 
     /** Asserts that log time is the true time throughout. */
