@@ -16,6 +16,25 @@ final class SparseIdMemoryTest {
         assertThat(countPopulatedRanges(MAX_ID)).isLessThanOrEqualTo(countPopulatedRanges(2));
     }
 
+    @Test
+    void scatteredAccountsCountWithThePagesThatTheyOccupy() {
+        assertThat(measureAccounts(/* idStep= */ 1)).isBetween(1_000L * 1_000, 1_000L * 1_500);
+        assertThat(measureAccounts(/* idStep= */ 4_000)).isBetween(1_000L * 8_192, 1_000L * 9_000);
+    }
+
+    /** Returns the memory that 1,000 accounts add. */
+    private static long measureAccounts(int idStep) {
+        var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+        try (var driver = new ExchangeDriver(executor)) {
+            long initialBytes = executor.getEngine().getMemoryBytes();
+            for (int index = 1; index <= 1_000; index++) {
+                driver.depositCash(1 + index * idStep, 1);
+            }
+            executor.restoreFromSnapshot();
+            return executor.getEngine().getMemoryBytes() - initialBytes;
+        }
+    }
+
     /** Each range is at most one huge page. */
     private static int countPopulatedRanges(int accountId) {
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);

@@ -5,7 +5,7 @@ import org.agrona.BitUtil;
 
 /**
  * A reserved, zero-filled address range that is used from its start. Its address never changes, so growth copies
- * nothing. The first 256 KiB are small pages, which keeps a small engine cheap; the rest are huge pages.
+ * nothing. The first 256 KiB are small pages, which keeps a small engine cheap; the rest are huge pages unless the region is sparse.
  */
 public final class Region implements AutoCloseable {
     private static final long PAGE_BYTES = 4096;
@@ -15,7 +15,7 @@ public final class Region implements AutoCloseable {
     private static final long MAX_HEADROOM_BYTES = 32 << 20;
     /** A table that is addressed by id can have holes, which are populated only this close to its end. */
     private static final long MAX_BACKLOG_BYTES = 256 << 20;
-    /** A region whose used part is this many times its occupied part is not populated. */
+    /** A region whose used part is this many times its occupied part is sparse. */
     private static final long MAX_SPARSITY = 4;
 
     private final String name;
@@ -26,6 +26,7 @@ public final class Region implements AutoCloseable {
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong populatedBytes = new AtomicLong();
     private final AtomicLong occupiedBytes = new AtomicLong(Long.MAX_VALUE);
+    private boolean hasHugePages;
 
     public Region(String name, long capacityBytes) {
         this.name = name;
@@ -34,7 +35,25 @@ public final class Region implements AutoCloseable {
         mappingAddress = VirtualMemory.reserveRange(mappingBytes);
         long hugePageAddress = BitUtil.align(mappingAddress + SMALL_PAGE_PREFIX_BYTES, HUGE_PAGE_BYTES);
         address = hugePageAddress - SMALL_PAGE_PREFIX_BYTES;
-        VirtualMemory.adviseHugePages(hugePageAddress, mappingAddress + mappingBytes - hugePageAddress);
+        updatePageSize();
+    }
+
+    /** In a sparse region, each record could otherwise occupy a huge page. */
+    private void updatePageSize() {
+        if (hasHugePages == isSparse()) {
+            hasHugePages = !hasHugePages;
+            long hugePageAddress = address + SMALL_PAGE_PREFIX_BYTES;
+            long length = mappingAddress + mappingBytes - hugePageAddress;
+            if (hasHugePages) {
+                VirtualMemory.adviseHugePages(hugePageAddress, length);
+            } else {
+                VirtualMemory.adviseSmallPages(hugePageAddress, length);
+            }
+        }
+    }
+
+    private boolean isSparse() {
+        return getUsedBytes() / MAX_SPARSITY > getOccupiedBytes() + SMALL_PAGE_PREFIX_BYTES;
     }
 
     public long getAddress() {
@@ -48,6 +67,7 @@ public final class Region implements AutoCloseable {
     /** For a region that is addressed by id: declares how much of the used part is no hole. Only the owning thread may call it. */
     public void setOccupiedBytes(long byteCount) {
         occupiedBytes.setOpaque(byteCount);
+        updatePageSize();
     }
 
     /** Returns the used bytes without the holes. */
@@ -63,6 +83,7 @@ public final class Region implements AutoCloseable {
                         "region=" + name + " is full: byteCount=" + byteCount + " capacityBytes=" + capacityBytes);
             }
             usedBytes.setOpaque(byteCount);
+            updatePageSize();
         }
     }
 
@@ -79,7 +100,7 @@ public final class Region implements AutoCloseable {
      */
     boolean populateAhead(long minBytes, long minHeadroomBytes) {
         long used = getUsedBytes();
-        if (used / MAX_SPARSITY > getOccupiedBytes() + SMALL_PAGE_PREFIX_BYTES) {
+        if (isSparse()) {
             // The end of such a region does not predict its next use.
             return false;
         }

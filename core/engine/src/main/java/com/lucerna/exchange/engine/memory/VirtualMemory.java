@@ -12,6 +12,7 @@ final class VirtualMemory {
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x2 | 0x20 | 0x4000;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
     private static final int MADV_POPULATE_WRITE = 23;
     private static final long MAP_FAILED = -1;
 
@@ -53,6 +54,10 @@ final class VirtualMemory {
 
     static void adviseHugePages(long address, long length) {
         adviseRange(address, length, MADV_HUGEPAGE);
+    }
+
+    static void adviseSmallPages(long address, long length) {
+        adviseRange(address, length, MADV_NOHUGEPAGE);
     }
 
     /** Faults the range in without changing its content, so another thread may write to it meanwhile. */

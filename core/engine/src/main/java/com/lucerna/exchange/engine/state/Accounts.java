@@ -20,6 +20,10 @@ public final class Accounts {
 
     private static final long DIRECTORY_BYTES = IndexArray.computeBytes(EngineLimits.MAX_MARKET_ID + 1);
 
+    // How many ids share about 4 KiB of each table.
+    private static final int RECORDS_PER_PAGE = 32;
+    private static final int DIRECTORIES_PER_PAGE = 4;
+
     public final Table table;
     public final Table positions;
 
@@ -28,6 +32,8 @@ public final class Accounts {
     private final long accountsAddress;
     private final long positionsAddress;
     private int accountCount;
+    /** The pages of both tables that hold an account. */
+    private long pageBytes;
     /** One bit for each id that has an account. */
     private long[] idBits = new long[1];
 
@@ -82,9 +88,17 @@ public final class Accounts {
             if (accountId / Long.SIZE >= idBits.length) {
                 idBits = Arrays.copyOf(idBits, 2 * (accountId / Long.SIZE));
             }
+            pageBytes += computeNewPageBytes(accountId, RECORDS_PER_PAGE, AccountRecord.LAYOUT.getRecordBytes())
+                    + computeNewPageBytes(accountId, DIRECTORIES_PER_PAGE, DIRECTORY_BYTES);
             idBits[accountId / Long.SIZE] |= 1L << accountId;
         }
         return account;
+    }
+
+    /** Returns the bytes of the aligned group of {@code idCount} ids around a new id if none of them is in use, or else 0. */
+    private long computeNewPageBytes(int accountId, int idCount, long bytesPerId) {
+        long groupMask = ((1L << idCount) - 1) << (accountId % Long.SIZE / idCount * idCount);
+        return (idBits[accountId / Long.SIZE] & groupMask) == 0 ? idCount * bytesPerId : 0;
     }
 
     public int getAccountCount() {
@@ -189,8 +203,9 @@ public final class Accounts {
         }
     }
 
+    /** Includes the unused parts of the pages that hold accounts. */
     long getDirectoryBytes() {
-        return accountCount * DIRECTORY_BYTES;
+        return pageBytes - (long) accountCount * AccountRecord.LAYOUT.getRecordBytes();
     }
 
     long getLiveBytes() {
