@@ -2,6 +2,8 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -9,7 +11,10 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +122,30 @@ final class ClockScenarioTest extends ScenarioSupport {
         driver.executeInputs();
 
         assertThat(driver.queryAccount(A).withdrawable()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "lead-request-lifetime", message = "a request that was delayed for a minute")
+    void requestThatWasStampedDuringAnUndoneStepExpiresAfterItsLifetime() {
+        createAmpleTraders(D);
+        LoginOutputDecoder login = driver.logInKey(D, false);
+        driver.setClockOffsets(0, 3_600_000);
+        driver.executeInputs();
+        long expiresAtMs = driver.getTimeMs() + 3_600_000 + 5_000;
+        driver.setClockOffsets(0, 0);
+        driver.advanceTimeWithoutOutage(60_000);
+
+        List<Output> outputs = driver.executeInputs(Inputs.encodeRequests(
+                login.sessionId(),
+                login.connectionId(),
+                EncodedMessage.joinList(List.of(Commands.encodeWithdraw(1))),
+                input -> input.firstSequence(1).expiresAtMs(expiresAtMs)));
+
+        assertThat(Output.selectMessages(outputs, ResultDecoder.class)
+                        .getFirst()
+                        .code())
+                .as("a request that was delayed for a minute")
+                .isEqualTo(ResultCode.EXPIRED);
     }
 
     @Test
