@@ -1,0 +1,16 @@
+# What the fixes since 4cf8e2c cost
+
+Each bug's file names its own cost. These runs measure them together, on an idle machine with 32 cores that holds all servers and clients on one disk. The two commits alternated.
+
+```sh
+lucerna bench bench/workloads/reference.toml --set cluster.operators=5 --set phase.warm-up.duration_s=20 --set phase.peak.duration_s=75
+```
+
+| Five operators, 200,000 messages a second, in ms | 4cf8e2c | 1aaa2bfd |
+| --- | --- | --- |
+| Acknowledgment p50 | 1.77, 1.00, 0.97 | 1.89, 2.02, 2.06 |
+| Acknowledgment p99 | 6.2, 1.8, 75 | 4.1, 4.0, 4.1 |
+| Order-level feed p99 | 15, 6.1, 7.2 | 50, 13, 84 |
+
+No run had a refusal or a violation, and every run missed some of the workload's bounds. In the first run of each commit the CPUs waited for their host, for 95 s and 29 s. The 75 ms were not traced.
+The median doubled, which fits the gateways' [sync before each release](bugs/kb02-old-disk-trusted-after-timeout.md); that fix was not measured alone.
