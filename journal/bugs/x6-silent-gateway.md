@@ -14,8 +14,8 @@ and not to cancel in the others, and the operators see the same in both. So no t
 which waits 2 s for a silent gateway, can move. A gateway that ends while the operators are paused or down looks like one that is slow to reconnect. `shard_timeout_ms` sets the limit, and a dead-man switch does not
 depend on any gateway.
 
-**Cost.** One input under rules version 4. After a gateway's crash its clients have the grace period to log in again, and no longer 5 s more. A running gateway whose links are reset, and that
-cannot reconnect for 750 ms, loses its sessions; so does one whose disk stalls for 1.6 s.
+**Cost.** One input under rules version 4. After a gateway's crash its clients have the grace period to log in again, and no longer 5 s more. A running gateway whose working links the network resets, and that
+cannot reconnect for 750 ms, loses its sessions. The first version also caught a gateway that closed its links itself: [third-gateway-04](third-gateway-04-running-gateway-counts-as-stopped.md).
 
 **Tests.** `CancelOnDisconnectTest`, `ShardExitDetectorTest` and `TimerScenarioTest.timeSinceTheExitOfAShardCountsTowardTheGracePeriod`.
 `CancelOnDisconnectTest.ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower` is the expected failure.

@@ -58,6 +58,8 @@
   <sbe:message name="ProbeReply" id="185" sinceVersion="2">
     <field name="probeId" id="1" type="int64"/>
     <field name="unusableMask" id="2" type="OptionalInt32" sinceVersion="3" description="From a shard: bit G mod 32 is set if it could not get orders and feeds from generation G"/>
+    <field name="isDiskUnproven" id="3" type="Flag" sinceVersion="3" description="From a shard: no recent sync shows that it can release outputs"/>
+    <field name="isDiskStalled" id="4" type="Flag" sinceVersion="3" description="From a shard: it may close this link for that reason, although its process runs"/>
   </sbe:message>
   <!-- The first frame of a shard's second link to a leader that sends probes. That link carries only OperatorStatus and
        ProbeReply: once a second, and every 50 ms while a probe on the first link is unanswered. -->

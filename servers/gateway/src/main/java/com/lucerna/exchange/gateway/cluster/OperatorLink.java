@@ -296,7 +296,10 @@ public final class OperatorLink {
         isElected = status.isElected() == Flag.YES;
         isControlLinkOffered = status.probeId() != 0;
         if (status.probeId() != 0) {
-            send(begin(probeEncoder).probeId(status.probeId()).unusableMask(unusableMask));
+            send(context.gate()
+                    .encodeDiskState(begin(probeEncoder), verifiedPosition)
+                    .probeId(status.probeId())
+                    .unusableMask(unusableMask));
             flush();
         }
         reconnectDelayNs = MIN_RECONNECT_DELAY_NS;

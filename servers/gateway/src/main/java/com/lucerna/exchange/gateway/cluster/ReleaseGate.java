@@ -2,8 +2,10 @@ package com.lucerna.exchange.gateway.cluster;
 
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OutputsDecoder;
+import com.lucerna.exchange.protocol.sbe.ProbeReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
 import com.lucerna.exchange.transport.Link;
@@ -58,6 +60,12 @@ public final class ReleaseGate {
 
     boolean isClosed() {
         return syncMonitor.isDiskFailed();
+    }
+
+    /** Tells an operator at {@code verifiedPosition} whether this shard's disk lets it serve. */
+    ProbeReplyEncoder encodeDiskState(ProbeReplyEncoder reply, long verifiedPosition) {
+        return reply.isDiskUnproven(syncMonitor.checkDiskProven(verifiedPosition) ? Flag.NO : Flag.YES)
+                .isDiskStalled(getStallNs() >= OperatorLink.SILENCE_THRESHOLD_NS ? Flag.YES : Flag.NO);
     }
 
     long getSyncedPosition() {

@@ -16,6 +16,12 @@ final class SyncMonitor {
     /** A longer interval between polls is a pause of this process, and not of its disk. */
     private static final long MAX_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
+    /** Longer than the interval between the entries of an idle cluster, each of which causes a sync. */
+    private static final long MAX_SYNC_AGE_NS = MILLISECONDS.toNanos(700);
+
+    /** Two probe intervals, so that a slow disk is still reported as working after each sync. */
+    private static final long MAX_SYNC_WAIT_NS = MILLISECONDS.toNanos(100);
+
     private final int shardId;
     private final WatermarkStore store;
     private final long timeoutNs;
@@ -24,6 +30,9 @@ final class SyncMonitor {
     private long syncWaitNs;
     private long stallNs;
     private int quickSyncCount;
+    private long syncAgeNs;
+    private long seenPosition;
+    private long positionAtLastSync;
 
     SyncMonitor(int shardId, WatermarkStore store, long timeoutMs, long nowNs) {
         this.shardId = shardId;
@@ -41,11 +50,32 @@ final class SyncMonitor {
         return stallNs >= timeoutNs;
     }
 
+    /**
+     * Returns whether a recent sync shows that the disk works, and requests one if the log has advanced without any. After an outage
+     * that takes a new sync, so a stall that began meanwhile does not pass for service.
+     */
+    boolean checkDiskProven(long verifiedPosition) {
+        seenPosition = Math.max(seenPosition, verifiedPosition);
+        if (syncAgeNs >= MAX_SYNC_AGE_NS && seenPosition > positionAtLastSync) {
+            requestSync();
+        }
+        return syncAgeNs < MAX_SYNC_AGE_NS && stallNs < MAX_SYNC_WAIT_NS;
+    }
+
+    private void requestSync() {
+        if (store.findUnsyncedState() == null) {
+            store.updateState(WitnessState::incrementVersion);
+        }
+    }
+
     void poll(long nowNs) {
         long elapsedNs = Math.min(nowNs - lastPollNs, MAX_POLL_INTERVAL_NS);
         lastPollNs = nowNs;
         long version = store.getSyncedState().version();
+        syncAgeNs += elapsedNs;
         if (version != syncedVersion) {
+            syncAgeNs = 0;
+            positionAtLastSync = seenPosition;
             syncedVersion = version;
             // A frame waits for up to two syncs.
             quickSyncCount = isDiskFailed() && syncWaitNs < timeoutNs / 2 ? quickSyncCount + 1 : 0;
@@ -65,9 +95,7 @@ final class SyncMonitor {
             LOGGER.info("shard={} serves again, because the watermark's syncs are quick", shardId);
         } else {
             stallNs += elapsedNs;
-            if (store.findUnsyncedState() == null) {
-                store.updateState(WitnessState::incrementVersion);
-            }
+            requestSync();
         }
     }
 }

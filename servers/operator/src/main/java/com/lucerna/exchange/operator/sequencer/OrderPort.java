@@ -305,6 +305,7 @@ public final class OrderPort extends FrameListener {
                     getOwnShard(link, frame.decode(new ControlHelloDecoder()).shardId());
             shard.closeControlLink();
             shard.controlLink = link;
+            shard.exitDetector.setControlLinkClosed(false);
             link.setAttachment(shard);
         } else {
             throw frame.createUnexpectedError();
@@ -349,6 +350,7 @@ public final class OrderPort extends FrameListener {
         shard.closeLink();
         shard.link = link;
         shard.exitDetector.recordOpen();
+        shard.isDiskUnproven = false;
         shard.reach = gateways.openConnection();
         shard.isHeard = true;
         link.setAttachment(shard);
@@ -412,7 +414,8 @@ public final class OrderPort extends FrameListener {
             case CommitProofDecoder.TEMPLATE_ID -> handoffFrameHandler.accept(frame);
             case ProbeReplyDecoder.TEMPLATE_ID -> {
                 reach.recordReply(frame.decode(probeDecoder).probeId(), probeDecoder.unusableMask());
-                shard.exitDetector.recordProbeReply(probeDecoder.probeId());
+                shard.exitDetector.recordProbeReply(probeDecoder.probeId(), probeDecoder.isDiskStalled() == Flag.YES);
+                shard.isDiskUnproven = probeDecoder.isDiskUnproven() == Flag.YES;
             }
             case ShardHelloDecoder.TEMPLATE_ID -> {}
             default -> throw frame.createUnexpectedError();
@@ -434,6 +437,7 @@ public final class OrderPort extends FrameListener {
             shard.exitDetector.recordClose();
             shard.closeLink();
         } else if (link.getAttachment() instanceof Shard shard && link.equals(shard.controlLink)) {
+            shard.exitDetector.setControlLinkClosed(true);
             shard.closeControlLink();
         }
     }

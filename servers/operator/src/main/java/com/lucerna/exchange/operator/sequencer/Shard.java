@@ -31,6 +31,9 @@ final class Shard {
 
     boolean isLossLogged;
 
+    /** From its last probe reply. Such a shard is heard, but may be unable to answer any client. */
+    boolean isDiskUnproven;
+
     Shard(int id) {
         this.id = id;
     }

@@ -10,8 +10,11 @@ final class ShardExitDetector {
     /** The default grace period. A running shard reconnects within 250 ms and a handshake. */
     private static final long RECONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(750);
 
-    /** A running shard closes a link after 3 s of silence, and may then be unable to reconnect for a while. */
-    private static final long MAX_PROBE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    /** A running shard closes its order link alone only after it has received nothing for this long. */
+    private static final long MAX_PROBE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** It closes both links after 3 s of silence. A killed process can take a while to free its memory before its sockets. */
+    private static final long MAX_PROBE_AGE_FOR_BOTH_LINKS_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
     private enum Phase {
         UNKNOWN,
@@ -23,14 +26,21 @@ final class ShardExitDetector {
     private Phase phase = Phase.UNKNOWN;
     private long answeredProbeNs;
     private long downSinceNs;
+    private long probeAgeAtCloseNs;
+    private boolean isControlLinkClosed;
 
     void recordOpen() {
         phase = Phase.UNKNOWN;
+        isControlLinkClosed = false;
+    }
+
+    void setControlLinkClosed(boolean isClosed) {
+        isControlLinkClosed = isClosed;
     }
 
     /** {@code probeId} is the time at which the probe was sent, so a pause of this operator cannot make a reply look recent. */
-    void recordProbeReply(long probeId) {
-        phase = Phase.ANSWERING;
+    void recordProbeReply(long probeId, boolean isDiskStalled) {
+        phase = isDiskStalled ? Phase.UNKNOWN : Phase.ANSWERING;
         answeredProbeNs = probeId;
     }
 
@@ -45,7 +55,8 @@ final class ShardExitDetector {
      */
     long pollDownTimeMs(boolean wasServing, long nowNs) {
         if (phase == Phase.CLOSED) {
-            phase = nowNs - answeredProbeNs < MAX_PROBE_AGE_NS ? Phase.DOWN : Phase.UNKNOWN;
+            phase = Phase.DOWN;
+            probeAgeAtCloseNs = nowNs - answeredProbeNs;
             downSinceNs = nowNs;
         } else if (!wasServing) {
             downSinceNs = nowNs;
@@ -54,6 +65,7 @@ final class ShardExitDetector {
             return 0;
         }
         phase = Phase.UNKNOWN;
-        return TimeUnit.NANOSECONDS.toMillis(nowNs - downSinceNs);
+        long maxAgeNs = isControlLinkClosed ? MAX_PROBE_AGE_FOR_BOTH_LINKS_NS : MAX_PROBE_AGE_NS;
+        return probeAgeAtCloseNs < maxAgeNs ? TimeUnit.NANOSECONDS.toMillis(nowNs - downSinceNs) : 0;
     }
 }

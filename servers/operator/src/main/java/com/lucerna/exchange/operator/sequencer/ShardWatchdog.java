@@ -60,7 +60,10 @@ final class ShardWatchdog {
         }
         for (Shard shard : shards) {
             // A shard that receives nothing still sends hellos, but serves no client.
-            if (shard.isHeard && nowNs - backlogEndNs >= 0 && (shard.reach == null || shard.reach.isReceiving(nowNs))) {
+            if (shard.isHeard
+                    && !shard.isDiskUnproven
+                    && nowNs - backlogEndNs >= 0
+                    && (shard.reach == null || shard.reach.isReceiving(nowNs))) {
                 lastHeardNs = nowNs;
             }
             if (shard.isHeard || areAllHeard) {

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardExitDetectorTest {
     private final ShardExitDetector detector = new ShardExitDetector();
 
     @BeforeEach
     void closeAnsweringLink() {
-        detector.recordProbeReply(0);
+        detector.recordProbeReply(0, /* isDiskStalled= */ false);
         detector.recordClose();
     }
 
@@ -35,8 +37,18 @@ class ShardExitDetectorTest {
         assertThat(pollAt(5_000, true)).isZero();
     }
 
+    /** A running shard resets its order link if a login is unanswered and that link has been silent for 300 ms. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 800"})
+    void reportsAnExitAfterABriefSilenceOnlyIfTheControlLinkClosesToo(boolean isControlLinkClosed, long expectedMs) {
+        pollAt(300, true);
+        detector.setControlLinkClosed(isControlLinkClosed);
+        assertThat(pollAt(1_100, true)).isEqualTo(expectedMs);
+    }
+
     @Test
     void reportsNoExitOfAShardThatClosedASilentLink() {
+        detector.setControlLinkClosed(true);
         pollAt(3_000, true);
         assertThat(pollAt(5_000, true)).isZero();
     }

@@ -105,6 +105,11 @@ class CancelOnDisconnectTest {
         assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::pause, 2_000));
     }
 
+    @Test
+    void ordersStayWhileTheGatewaysDiskStalls() {
+        assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::stallDisk, 3_000));
+    }
+
     /** To the operators this looks like a suspension of their machines, during which the client was away. */
     @Test
     @ExpectedFailure(

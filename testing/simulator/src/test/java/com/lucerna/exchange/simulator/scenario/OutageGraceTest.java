@@ -7,16 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.simulator.cluster.GatewayServer;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutageGraceTest {
     private static final long POSITION_LOTS = 900_000;
 
     @Test
     void outageThroughStalledLogDisksStartsTheGracePeriod() {
-        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
-            openPosition(simulation);
+        assertStartsGracePeriod(simulation -> {
             List<Runnable> repairs = listFollowers(simulation).stream()
                     .map(follower -> follower.slowDisks(3_600_000, 0))
                     .toList();
@@ -25,6 +29,46 @@ class OutageGraceTest {
             simulation.runForMs(6_000);
             assertThat(simulation.workload.getRefusedCount()).isPositive();
             repairs.forEach(Runnable::run);
+        });
+    }
+
+    private static Runnable stallGatewayDisks(Simulation simulation) {
+        return FaultInjector.combineActions(
+                simulation.gateways.stream().map(GatewayServer::stallDisk).toList());
+    }
+
+    @Test
+    void outageThroughStalledGatewayDisksCountsFromItsStart() {
+        assertStartsGracePeriod(simulation -> {
+            Runnable repair = stallGatewayDisks(simulation);
+            simulation.workload.sendOrders(3, new OrderRequest().setLimit(1, Side.SELL, 10_000, 1), 1);
+            simulation.runForMs(5_300);
+            repair.run();
+            simulation.runForMs(300);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 2_000})
+    void outageContinuesIfTheGatewayDisksStallBeforeTheMajorityReturns(int overlapMs) {
+        assertStartsGracePeriod(simulation -> {
+            Runnable resume = FaultInjector.combineActions(listFollowers(simulation).stream()
+                    .map(OperatorServer::pause)
+                    .toList());
+            simulation.runForMs(4_000 - overlapMs);
+            Runnable repair = stallGatewayDisks(simulation);
+            simulation.runForMs(overlapMs);
+            resume.run();
+            simulation.runForMs(3_500);
+            repair.run();
+            simulation.runForMs(300);
+        });
+    }
+
+    private static void assertStartsGracePeriod(Consumer<Simulation> outage) {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            openPosition(simulation);
+            outage.accept(simulation);
 
             assertPositionIsSpared(simulation);
         });
