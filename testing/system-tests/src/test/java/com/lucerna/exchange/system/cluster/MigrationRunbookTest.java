@@ -1,9 +1,16 @@
 package com.lucerna.exchange.system.cluster;
 
+import static com.lucerna.exchange.system.cluster.TestExchange.MARKET_ID;
+import static com.lucerna.exchange.system.cluster.TestExchange.PRICE_TICKS;
 import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.MarketState;
+import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
@@ -62,6 +69,40 @@ final class MigrationRunbookTest extends RunbookFixture {
                         () -> trader.getAccount().cash() > 0);
                 assertThat(trader.getAccount().cash()).isEqualTo(expectedUnits);
             }
+        }
+    }
+
+    @Test
+    void hedgedTraderIsNotLiquidatedBetweenTwoSettlements() throws Exception {
+        int otherMarketId = 2;
+        int oracleId = 10;
+        exchange.start()
+                .administer(new AdminCommands().setMarket(TestExchange.createMarket(otherMarketId, "OTHER-USD", 0)));
+        try (ExchangeClient oracle = exchange.connectClient(oracleId);
+                ExchangeClient hedged = exchange.connectNewTrader();
+                ExchangeClient maker = exchange.connectNewTrader()) {
+            oracle.execute(new Commands().reportPrices(new int[] {otherMarketId}, new long[] {PRICE_TICKS}));
+            assertThat(hedged.withdraw(hedged.getAccount().cash() - 220_000_000).code())
+                    .isEqualTo(ResultCode.OK);
+            maker.placeOrder(new OrderRequest().setLimit(MARKET_ID, Side.SELL, PRICE_TICKS, 1_000));
+            maker.placeOrder(new OrderRequest().setLimit(otherMarketId, Side.BUY, PRICE_TICKS, 1_000));
+            hedged.placeOrder(new OrderRequest().setMarket(MARKET_ID, Side.BUY, 1_000));
+            hedged.placeOrder(new OrderRequest().setMarket(otherMarketId, Side.SELL, 1_000));
+            AccountState account = hedged.getAccount();
+            assertThat(account.positions())
+                    .extracting(AccountState.Position::lots)
+                    .containsExactlyInAnyOrder(1_000L, -1_000L);
+
+            for (MarketState market : hedged.getMarkets()) {
+                runbooks.setVariable("MARKET", market.parameters().symbol())
+                        .setVariable("PRICE", market.parameters().toPrice(PRICE_TICKS * 8 / 10))
+                        .runBlock(SECTION, 0);
+            }
+            Waits.waitUntil(
+                    "both markets are delisted",
+                    TIMEOUT,
+                    () -> hedged.getMarkets().stream().allMatch(market -> market.mode() == MarketMode.DELISTED));
+            assertThat(hedged.getAccount().cash()).isEqualTo(account.cash());
         }
     }
 
