@@ -20,7 +20,8 @@ On real processes, eight fast and slow readers at the first and the last of four
 
 **Why `ACCOUNT` stays open.** The fix covered it at first, and was undone for it. That feed shares the trading connection. An independent model tester replayed 400,000 events to a slow listener:
 results and heartbeats waited behind them, a cancel expired, and the session dropped its gateway. After a gap, `watchAccount` reads the archive in pages, which delays nothing.
-`FeedAgentTest.answersALongReplayOfAnAccountWithAGap` holds that.
+`FeedAgentTest.answersALongReplayOfAnAccountWithAGap` holds that. The SDK now [reads ahead of a slow listener](found-final-02-account-replay-drops-gateway.md), but only by 64 MiB of the
+256 MiB that an operator holds. Released SDKs do not, and a gateway cannot tell them apart, so a longer replay needs a request of its own in the protocol.
 
 **Why `FILLS` stays open.** A shard resumes the fills by input position, which only the claim of a whole link advances, and it moves a subscriber to the live link at the first claim. A paused
 replay of fills would restart from its beginning each time. That needs a position for each stream in the link's protocol, which was not attempted. The archive has all fills.
