@@ -142,7 +142,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The registry's journal is unconfirmed or a copy is unavailable, so deposits, claims and checkpoints wait."
+          summary: "The registry's journal is unconfirmed, a copy is unavailable or no majority stores receipts, so deposits and claims wait."
           runbook: docs/runbooks.md#registry-down
       - alert: LucernaCatchUpSlow
         expr: >-

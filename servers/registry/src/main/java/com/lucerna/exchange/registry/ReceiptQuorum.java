@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,9 +28,13 @@ final class ReceiptQuorum {
     /** An operator renews its receipt every 200 ms. A shorter pause of a majority delays transfers, and refuses none. */
     private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Exceeds the time in which operators that start with the registry, or restart, normally present a receipt. */
+    private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(15);
+
     private final SqliteRegistry registry;
     private final NanoClock clock;
     private final Duration coverageTimeout;
+    private final long startNs;
     private final Map<PeerIdentity, JournalReceipt> issuedReceipts = new HashMap<>();
     private final Map<PeerIdentity, Coverage> coverages = new HashMap<>();
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
@@ -45,6 +50,7 @@ final class ReceiptQuorum {
         this.registry = registry;
         this.clock = clock;
         this.coverageTimeout = coverageTimeout;
+        startNs = clock.nanoTime();
     }
 
     /** An operator presents a receipt only once it has stored it. */
@@ -80,6 +86,25 @@ final class ReceiptQuorum {
     /** Returns the operators that have stored no receipt lately, in each required cluster that lacks a majority without them. */
     synchronized List<String> listSilentOperators() {
         return listMissingOperators(listRequiredClusters(registry.getClusters()), this::isRecent);
+    }
+
+    /** Returns nothing while the registry answers no request, which has an alarm of its own. */
+    synchronized Optional<String> findAlarm() {
+        long oldestTimeNs = clock.nanoTime() - ALARM_DELAY_NS;
+        if (isWaived || oldestTimeNs - startNs < 0) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(listMissingOperators(
+                            listRequiredClusters(registry.getClusters()),
+                            coverage -> coverage.timeNs() - oldestTimeNs > 0))
+                    .filter(missing -> !missing.isEmpty())
+                    .map(
+                            missing -> "CRITICAL: deposits, fundings and claims are refused, because " + missing
+                                    + " store no receipts. Start them, or abort the upgrade if they are of an announced cluster.");
+        } catch (RegistryUnavailableException _) {
+            return Optional.empty();
+        }
     }
 
     /** Returns true for a {@code generation} that is neither confirmed last nor pending. */

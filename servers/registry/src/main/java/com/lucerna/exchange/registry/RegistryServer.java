@@ -20,7 +20,6 @@ import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
-import org.agrona.concurrent.SystemNanoClock;
 
 /** Serves a {@link Registry} as JSON over HTTPS. A client's certificate is optional. */
 public final class RegistryServer implements AutoCloseable {
@@ -33,11 +32,7 @@ public final class RegistryServer implements AutoCloseable {
 
     public RegistryServer(StoredRegistry stored, InetSocketAddress address, SslContext tls) {
         this(
-                new ConfirmingRoutes(
-                        stored.getRegistry(),
-                        stored.getConfirmation(),
-                        new ReceiptQuorum(
-                                stored.getRegistry(), SystemNanoClock.INSTANCE, ReceiptQuorum.COVERAGE_TIMEOUT)),
+                new ConfirmingRoutes(stored.getRegistry(), stored.getConfirmation(), stored.getQuorum()),
                 address,
                 tls,
                 new UploadBudget());

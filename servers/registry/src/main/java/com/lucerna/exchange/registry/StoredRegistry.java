@@ -35,6 +35,7 @@ public final class StoredRegistry implements AutoCloseable {
     private final Path lostClusterFile;
     private ClusterReceipt savedClusters;
     private final JournalConfirmation confirmation;
+    private final ReceiptQuorum quorum;
     private final Digest secret;
     private final Set<Digest> savedDepositTags = new HashSet<>();
     private JournalReceipt savedReceipt;
@@ -55,6 +56,11 @@ public final class StoredRegistry implements AutoCloseable {
         savedClusters = ClusterReceipt.readFile(lostClusterFile);
         secret = genesis.walletMasterSecret();
         confirmation = new JournalConfirmation(registry, secret, SystemNanoClock.INSTANCE);
+        quorum = new ReceiptQuorum(registry, SystemNanoClock.INSTANCE, ReceiptQuorum.COVERAGE_TIMEOUT);
+    }
+
+    ReceiptQuorum getQuorum() {
+        return quorum;
     }
 
     JournalConfirmation getConfirmation() {
@@ -63,7 +69,8 @@ public final class StoredRegistry implements AutoCloseable {
 
     /** Returns whether both copies are up to date, and no check of the journal has been refusing changes for long. */
     public boolean isAcceptingChanges() {
-        return registry.isHealthy() && confirmation.findAlarm().isEmpty();
+        return registry.isHealthy()
+                && confirmation.findAlarm().or(quorum::findAlarm).isEmpty();
     }
 
     public SqliteRegistry getRegistry() {
@@ -135,6 +142,7 @@ public final class StoredRegistry implements AutoCloseable {
                                 .orElse(0)
                         + ". Put back a newer copy, or run 'lucerna registry --accept-loss'.")
                 .or(confirmation::findAlarm)
+                .or(quorum::findAlarm)
                 .stream()
                 .toList();
     }

@@ -29,6 +29,7 @@ class ReceiptQuorumTest {
     private final SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS);
     private final Map<Object, JournalReceipt> storedReceipts = new HashMap<>();
     private Map<String, Object> requestsByPath;
+    private ReceiptQuorum quorum;
     private Routes routes;
     private long nowNs;
     private long waitClockNs;
@@ -148,6 +149,22 @@ class ReceiptQuorumTest {
     }
 
     @Test
+    void raisesAnAlarmWhileAnAnnouncedClusterStoresNoReceipts() {
+        assertThat(quorum.findAlarm()).isEmpty();
+        storeReceipts(3, 0, 1);
+        var announcement = RegistryFixture.createAnnouncement(1, 3, 5);
+        RegistryFixture.createApprovals(announcement, 1, 0, 1).forEach(registry::postApproval);
+        registry.postAnnouncement(announcement);
+        nowNs += TimeUnit.SECONDS.toNanos(15);
+        storeReceipts(1, 0, 1);
+
+        assertThat(quorum.findAlarm().orElseThrow()).contains("[operator-3-0, operator-3-1, operator-3-2]");
+
+        registry.postAbort(RegistryFixture.createAbort(1, 1, 0, 1));
+        assertThat(quorum.findAlarm()).isEmpty();
+    }
+
+    @Test
     void administratorWaivesTheReceiptsOnlyUntilAMajorityReturns() {
         storeReceipts(1, 0, 1);
         sendRequest(new X500Principal(RegistryTls.REGISTRY_SUBJECT), "POST", "confirmations", Map.of());
@@ -165,8 +182,8 @@ class ReceiptQuorumTest {
                 registry, GENESIS.walletMasterSecret(), () -> waitClockNs += TimeUnit.HOURS.toNanos(1));
         confirmation.markNewJournal();
         confirmation.markStarted();
-        routes =
-                new ConfirmingRoutes(registry, confirmation, new ReceiptQuorum(registry, () -> nowNs, coverageTimeout));
+        quorum = new ReceiptQuorum(registry, () -> nowNs, coverageTimeout);
+        routes = new ConfirmingRoutes(registry, confirmation, quorum);
     }
 
     /** Lets each operator fetch the latest receipt, and present it. */

@@ -304,7 +304,7 @@ public final class Upgrade {
 
     /**
      * Asks the old cluster to abort the pending handoff, and waits until the registry holds its ABORT certificate. A handoff
-     * needs no registry, so without one this waits only until the old cluster has logged ABORT.
+     * needs no registry, so while none accepts changes this waits only until the old cluster has logged ABORT.
      */
     public void abort() {
         Announcement pending;
@@ -320,7 +320,21 @@ public final class Upgrade {
         requestAbort(
                 pending.cluster().generation(),
                 pending.id(),
-                () -> getAnnouncementState(pending.id()) == ClusterRecord.State.ABORTED);
+                () -> getAnnouncementState(pending.id()) == ClusterRecord.State.ABORTED
+                        || (isRegistryReadOnly() && hasLoggedAbort(pending.id())));
+    }
+
+    private boolean isRegistryReadOnly() {
+        return cluster.getStatusClient()
+                .readStatus(Node.REGISTRY)
+                .filter(status -> !status.path("ready").asBoolean(true))
+                .isPresent();
+    }
+
+    private boolean hasLoggedAbort(long announcementId) {
+        return listLoggedHandoffs().stream()
+                .anyMatch(handoff ->
+                        handoff.announcementId() == announcementId && handoff.phase() == HandoffPhase.ABORTED);
     }
 
     private void abortLoggedHandoff(UserInputException registryFailure) {
@@ -330,12 +344,7 @@ public final class Upgrade {
                 .orElseThrow(() -> new UserInputException(
                         "the active cluster has logged no pending handoff, and " + registryFailure.getMessage(),
                         registryFailure));
-        requestAbort(
-                logged.generation(),
-                logged.announcementId(),
-                () -> listLoggedHandoffs().stream()
-                        .anyMatch(handoff -> handoff.announcementId() == logged.announcementId()
-                                && handoff.phase() == HandoffPhase.ABORTED));
+        requestAbort(logged.generation(), logged.announcementId(), () -> hasLoggedAbort(logged.announcementId()));
     }
 
     private List<OperatorReport.Handoff> listLoggedHandoffs() {

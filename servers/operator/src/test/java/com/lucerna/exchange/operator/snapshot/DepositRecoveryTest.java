@@ -84,7 +84,7 @@ class DepositRecoveryTest {
                 IntStream.rangeClosed(1, 12_000)
                         .mapToObj(id -> new Grant(id, 0, id))
                         .toList()));
-        operator.renewReceipt();
+        // The next renewal would confirm the funding.
         operator.renewReceipt();
         List<Deposit> confirmed = readDeposits();
 

@@ -225,7 +225,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         var metrics = new Metrics();
         metrics.registerGauge(
                 "registry_is_healthy",
-                "1 while both copies of the journal are up to date and confirmed",
+                "1 while both copies of the journal are up to date and confirmed, and a majority of the operators stores receipts",
                 () -> stored.isAcceptingChanges() ? 1 : 0);
         metrics.registerGauge(
                 "registry_copied_entries",

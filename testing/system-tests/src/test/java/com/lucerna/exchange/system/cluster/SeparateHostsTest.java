@@ -9,6 +9,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
 import com.lucerna.exchange.registry.HttpJournal;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -79,13 +80,34 @@ final class SeparateHostsTest {
         assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade announce --epoch 1000"))
                 .contains("NOT_APPROVED", "operatorIds=[2]");
 
+        approveUpgrade();
+        checkAbortWithoutTheMirror();
+        approveUpgrade();
+        hosts.completeUpgrade();
+        hosts.runCommand(ADMINISTRATOR_NAME, 0, "admin create-account");
+    }
+
+    private void approveUpgrade() {
         hosts.runCommand(
                 "operator-1-0",
                 0,
                 "upgrade approve " + hosts.getBundle("operator-2-0") + " --fingerprint "
                         + hosts.readFingerprint("operator-2-1", 2));
-        hosts.completeUpgrade();
-        hosts.runCommand(ADMINISTRATOR_NAME, 0, "admin create-account");
+    }
+
+    private void checkAbortWithoutTheMirror() {
+        hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade announce --epoch 1000");
+        hosts.getCluster("registry-mirror").close();
+
+        hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade abort");
+
+        hosts.startServers("registry-mirror");
+        var upgrade = new Upgrade(hosts.getCluster(ADMINISTRATOR_NAME));
+        Waits.waitUntil(
+                "the registry has the abort",
+                TestExchange.TIMEOUT,
+                () -> upgrade.findPendingAnnouncement().isEmpty());
+        hosts.waitForStage(UpgradeStatus.Stage.ABORTED);
     }
 
     private void checkRegistryRecoversFromItsMirror() {

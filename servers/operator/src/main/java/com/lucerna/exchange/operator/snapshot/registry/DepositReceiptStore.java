@@ -41,9 +41,10 @@ final class DepositReceiptStore {
         totals = new WalletTotalStore(registry, addSuffix(path, ".totals"));
     }
 
-    /** Stores one more page if the receipts end before {@code registryNumber}, which is the registry's last deposit. */
+    /** Stores the receipts up to {@code registryNumber}, the registry's last deposit, which the next renewal confirms. */
     void fetchReceipts(long registryNumber) throws IOException {
-        if (lastNumber < registryNumber) {
+        for (long previousNumber = -1; previousNumber < lastNumber && lastNumber < registryNumber; ) {
+            previousNumber = lastNumber;
             fetchPage();
         }
         totals.fetchPage();
