@@ -13,6 +13,9 @@ tickers want every fill that the operator holds, and a gap starts their backfill
 
 **An archive's reply is not in the gateway's watermark.** Fixed with [kb02](bugs/kb02-old-disk-trusted-after-timeout.md) (`ReleaseGateTest.holdsAnArchivesReplyUntilASyncCoversItsPosition`).
 
+**An abandoned login at a slow gateway keeps the session connected.** Not reproduced. By the code, the gateway needs three round trips to learn that the login executed and to log its disconnect, so a slow disk
+delays cancel-on-disconnect by that time. If the disk stalls, the leader ends the session after 5 s, as for [any silent gateway](bugs/x6-silent-gateway.md).
+
 **The quotas of connections and streams were never tried on real processes.** No bug in one run with `max_connections = 200`, `max_streams = 40` and a limit of 2,048 open files:
 
 | Held by others | Then served |

@@ -267,15 +267,20 @@ public final class GatewayShard implements Agent {
         }
 
         @Override
-        public void onOutputs(DirectBuffer buffer, int offset, int length) {
+        public void onOutputs(DirectBuffer buffer, int offset, int length, boolean isFromEarlierLeader) {
             int recordOffset = offset;
             while (recordOffset < offset + length) {
                 int messageOffset = recordOffset + OutputRecord.HEADER_BYTES;
                 int messageLength = OutputRecord.getMessageLength(buffer, recordOffset);
                 switch (Messages.getTemplateId(buffer, messageOffset)) {
                     case ResultDecoder.TEMPLATE_ID -> outcomes.onResult(buffer, messageOffset, messageLength);
-                    case LoginOutputDecoder.TEMPLATE_ID ->
-                        sessions.onLoginOutput(wrapDecoder(loginDecoder, buffer, messageOffset));
+                    case LoginOutputDecoder.TEMPLATE_ID -> {
+                        // That leader's later notice of the session's end may be lost. The present one answers the
+                        // resend.
+                        if (!isFromEarlierLeader) {
+                            sessions.onLoginOutput(wrapDecoder(loginDecoder, buffer, messageOffset));
+                        }
+                    }
                     case RequestsIgnoredOutputDecoder.TEMPLATE_ID ->
                         outcomes.onRequestsIgnored(wrapDecoder(ignoredDecoder, buffer, messageOffset));
                     case SessionEndedOutputDecoder.TEMPLATE_ID ->

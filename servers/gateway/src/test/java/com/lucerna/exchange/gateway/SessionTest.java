@@ -321,6 +321,25 @@ class SessionTest {
         assertThat(spared.takeReceived()).containsExactly("event 1");
     }
 
+    /** The old leader may have revoked the key after this login, and failed before it sent the notice. */
+    @Test
+    void ignoresTheLoginOutputOfAnEarlierLeader() {
+        var client = new TestClient(fixture);
+        client.send(client.encodeLogin(ShardFixture.KEY));
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+        fixture.isDiskStalled = true;
+        fixture.acceptLogin(client, 1, 0);
+        fixture.electLeader(1);
+        fixture.isDiskStalled = false;
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+
+        fixture.leader.sendOutput(encode(
+                new LoginOutputEncoder(),
+                login -> login.loginId(fixture.leader.lastLoginId).status(LoginStatus.UNKNOWN_KEY)));
+
+        assertThat(client.takeReceived()).containsExactly("login UNKNOWN_KEY");
+    }
+
     /** An earlier release marks no revocation in its feeds. */
     @Test
     void sendsNoAccountEventOneSecondAfterACutEvenIfTheFeedMarksNoRevocation() {

@@ -43,8 +43,8 @@ public final class ClusterLinks {
         /** The leader logs nothing until this shard has sent it a {@code DisconnectReport}. */
         void onDisconnectRequest(OperatorLink leader, long requestId);
 
-        /** Delivers verified output records for this shard. */
-        void onOutputs(DirectBuffer buffer, int offset, int length);
+        /** Delivers verified output records for this shard. {@code isFromEarlierLeader} means that they arrive after {@link #onLeaderChange}. */
+        void onOutputs(DirectBuffer buffer, int offset, int length, boolean isFromEarlierLeader);
 
         /** Delivers the reply to a linearizable query. An empty one asks for a repeat. */
         void onQueryReply(long queryId, long position, DirectBuffer buffer, int offset, int length);
@@ -369,7 +369,10 @@ public final class ClusterLinks {
     private void onOutputs(OutputsDecoder outputs) {
         if (isTermCurrent(outputs.generation(), outputs.term())) {
             listener.onOutputs(
-                    outputs.buffer(), outputs.limit() + OutputsDecoder.recordsHeaderLength(), outputs.recordsLength());
+                    outputs.buffer(),
+                    outputs.limit() + OutputsDecoder.recordsHeaderLength(),
+                    outputs.recordsLength(),
+                    Watermark.isAfter(generation, term, 0, outputs.generation(), outputs.term(), 0));
         }
     }
 

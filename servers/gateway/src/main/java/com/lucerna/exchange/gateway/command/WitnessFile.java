@@ -85,7 +85,16 @@ final class WitnessFile {
 
     /** Creates the file if necessary. It must precede {@link #saveState}. */
     void initializeFile(WitnessState state) throws IOException {
-        Files.write(file, encodeState(state), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        boolean isNew = !isPresent();
+        try {
+            Files.write(file, encodeState(state), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        } catch (IOException exception) {
+            // The next start would take an empty file for a damaged one.
+            if (isNew) {
+                Files.deleteIfExists(file);
+            }
+            throw exception;
+        }
         if (Files.size(file) > FILE_BYTES) {
             Files.write(file, block.array(), StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
         }

@@ -10,6 +10,7 @@ import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,5 +124,8 @@ class WatermarkSyncerTest {
 
         assertThatThrownBy(this::startSyncer).hasMessageContaining("cannot save witness-v1");
         assertThat(RestoredGateway.findMarker(directory)).isPresent();
+        assertThat(Files.exists(directory.resolve(WitnessFile.FILE_NAME), LinkOption.NOFOLLOW_LINKS))
+                .as("a remnant that the next start would take for damage")
+                .isFalse();
     }
 }
