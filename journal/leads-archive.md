@@ -9,6 +9,9 @@ A rollback changes no history id, and was [a bug](bugs/lead-archived-position-af
 
 **A snapshot header's time without a checksum** was fixed earlier by [new-history-04](bugs/new-history-04-damaged-snapshot-time.md).
 
+**Real retention expiry** is no bug in the one case that was run: real servers with `retention_days = 1`, whose clocks were moved by 22 hours three times. The oldest file was deleted, a statement
+named the gap, and the operators went on counting the archive, also with a longer retention and across an upgrade.
+
 **A statement with only a header** was fixed earlier by [new-history-02](bugs/new-history-02-empty-statement-with-retention.md), and **false gaps** by [new-history-01](bugs/new-history-01-false-gaps.md).
 
 **A damaged last block** was fixed earlier by [new-ops-08](bugs/new-ops-08-damaged-last-block-stops-archive.md), and **a damaged index file without an alarm** by

@@ -15,7 +15,10 @@ does not count an archive of that release, whose report hides what it lacks. Up 
 An archive that was added late cannot be told from one without its volume. The exception is the archive that an upgrade from 0.1.0 added: it starts before the old cluster did, and counts.
 After 0.1.0 itself, which serves no archive, any archive counts.
 
-Cost: availability after an upgrade from 4cf8e2c. The log is kept until the archive has been restarted from this release, and an archive that was added under the old cluster needs one
+On real processes, a cluster that took over from 4cf8e2c kept its log for an archive without its volume, which ended without a hole. Upgrades from 864b79d to 4cf8e2c and on to this release
+needed no declaration.
+
+Cost: availability after an upgrade from 4cf8e2c. The log is kept until the archive has been restarted from this release, and an archive that has a hole or was added under the old cluster needs one
 `declare-lost archives`. The alarm names each cause after 15 s. `SourceStatus` has five more fields, and `ArchiveReport` one.
 
 `ArchivePinTest.newOperatorWaitsForTheCompleteArchive`, `newOperatorWaitsForTheCompleteArchiveAfterAnEarlierRelease`, `ArchiveCoverageTest` and `RestoreTest.keepsWhatTheArchivesHaveCovered` show it.
