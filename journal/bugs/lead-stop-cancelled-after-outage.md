@@ -1,16 +1,19 @@
-# lead-stop-cancelled: a stop order is cancelled with `MARGIN` after an outage
+# lead-stop-cancelled: a stop order is cancelled with `MARGIN` after a gap in the prices
 
-State: fixed.
+State: open.
 
-An independent model tester read it in the code, and a scenario test confirmed it. The fix of kb04 had caused it, and was never released.
+An independent model tester read it in the code, and a scenario test confirmed it. It is a cost of the fix of kb04, so rules version 3 does not have it.
 
-**How it showed.** An account had leveraged positions in two markets, and a stop in the first. After an outage the first market's price came first and triggered the stop, which was cancelled without a fill.
+**How it shows.** An account has leveraged positions in two markets, and a stop in the first. After a gap in the prices, the first market's report comes in an earlier batch and triggers the stop, which is cancelled
+without a fill. It does not happen if one command reports both markets.
 
-**Cause.** The second market was still stale, so its position needed full collateral, and the account could close the first only at the index or better.
+**Cause.** The second market is still stale, so its position needs full collateral, and the account can close the first only at the index or better. Without that rule, the collateral can be passed to a colluder.
 
-**Fix.** When a stale index becomes fresh, that market's triggers wait while another open market with positions is stale: for 5 s at most, and at most half of the index timeout, so that the market is still live
-afterwards. Keeping a failed stop untriggered was rejected, because every price report would then try all of them again. A market that stays stale for longer has the documented limit of kb04.
+**Failed attempt.** A market's triggers waited for up to 5 s after its gap while another market was stale. That held the stops of accounts without a stale position too, and they were liquidated meanwhile
+([third-engine-01](third-engine-01-liquidation-overtakes-waiting-stop.md)). It was undone, because one stale market then hurt more accounts than the bug does.
 
-**Cost.** Stops can fire up to 5 s later after a gap in their own market's prices. One more field for each market in the snapshot.
+**What is left to try.** Only the affected orders must wait. A search that passes them reads each account in every batch, so they need a state of their own: triggered, but queued until the other market is live.
 
-**Test.** `StopAfterOutageScenarioTest`.
+**Cost.** None.
+
+**Test.** `StopAfterOutageScenarioTest.stopSurvivesUntilThePriceOfTheAccountsOtherMarket` is the expected failure.

@@ -2,9 +2,12 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,38 +30,33 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void stopWaitsForThePriceOfTheAccountsOtherMarket() {
+    @ExpectedFailure(bug = "lead-stop-cancelled", message = "reasons of the cancels")
+    void stopSurvivesUntilThePriceOfTheAccountsOtherMarket() {
         driver.advanceTime(20_000);
         reportPrice(1, 98);
-        driver.advanceTime(4_999);
         reportPrice(2, 100);
 
-        assertThat(takeCancelReasons()).isEmpty();
-        assertThat(getPositionLots(A)).isEqualTo(100);
+        assertThat(takeCancelReasons()).as("reasons of the cancels").isEmpty();
         assertThat(driver.queryMarket(1).openInterestLots()).isZero();
     }
 
     @Test
-    void stopAlsoWaitsAfterAnOutageOfThePriceSourcesAlone() {
+    void stopFillsIfOneCommandReportsBothMarkets() {
+        driver.advanceTime(20_000);
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, convertToTicks(98), 2, convertToTicks(100))));
+
+        assertThat(takeCancelReasons()).isEmpty();
+        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+    }
+
+    @Test
+    void staleMarketDoesNotDelayTheStopOfAnAccountWithoutAPositionThere() {
+        createAmpleTraders(C);
+        executeTrade(2, C, A, 100, 100);
         driver.advanceTimeWithoutOutage(20_000);
         reportPrice(1, 98);
-        reportPrice(2, 100);
 
-        assertThat(takeCancelReasons()).isEmpty();
-        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
-    }
-
-    @Test
-    void marketThatStaysStaleDelaysStopsByFiveSeconds() {
-        driver.depositCash(A, convertToCash(10_000));
-        driver.advanceTime(20_000);
-        reportPrice(1, 98);
-        driver.advanceTime(4_999);
-        assertThat(executor.hasPendingWork()).isFalse();
-        assertThat(driver.queryMarket(1).openInterestLots()).isEqualTo(100);
-
-        driver.advanceTime(1);
-        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+        assertThat(getPositionLots(A)).isZero();
     }
 
     @Test

@@ -87,11 +87,8 @@ public final class MarketRecord {
     /** The first tier's lowest earlier margin rate that a position may still have, or 0 after a scan of the live market. */
     public static final Field.Int64 PREVIOUS_MARGIN_PPM = LAYOUT.addInt64("previousMarginPpm");
 
-    /** The steady time until which triggers wait for other stale markets, after this one's index was stale. */
-    public static final Field.Int64 TRIGGER_WAIT_END_MS = LAYOUT.addInt64("triggerWaitEndMs");
-
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM, TRIGGER_WAIT_END_MS)
+            .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM)
             .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 
     private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);

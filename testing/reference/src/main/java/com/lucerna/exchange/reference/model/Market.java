@@ -50,7 +50,6 @@ final class Market {
     long drift;
     long scanDrift;
     int previousMarginPpm;
-    long triggerWaitEndMs;
 
     private final NavigableSet<Order> bids = new TreeSet<>(getMatchingOrder(Side.BUY));
     private final NavigableSet<Order> asks = new TreeSet<>(getMatchingOrder(Side.SELL));

@@ -314,15 +314,10 @@ final class OrderEntry {
 
     /** Returns the orders whose trigger is due, in firing order. */
     List<Order> findDueTriggers() {
-        boolean hasStalePositions = state.markets.values().stream()
-                .anyMatch(market -> market.mode == MarketMode.OPEN
-                        && !market.isLive(state.steadyMs)
-                        && state.computeOpenInterestLots(market) > 0);
         return state.openOrders.values().stream()
                 .filter(order -> order.status == OrderStatus.UNTRIGGERED
                         && order.market.isLive(state.steadyMs)
                         && order.isTriggerReached())
-                .filter(order -> !hasStalePositions || state.steadyMs >= order.market.triggerWaitEndMs)
                 .filter(order -> state.unconfirmedStep.stepMs == 0
                         || registry.findLapseReason(order).isEmpty())
                 .sorted(Comparator.<Order>comparingInt(order -> order.market.id)

@@ -76,9 +76,6 @@ final class Pricing {
             return;
         }
         boolean wasFresh = market.hasFreshIndex(state.steadyMs);
-        if (state.hasRules(RulesVersion.V4) && market.indexTicks != 0 && !wasFresh) {
-            market.triggerWaitEndMs = state.steadyMs + Math.min(5_000, market.parameters.indexTimeoutMs / 2);
-        }
         long previousMarkTicks = market.markTicks;
         market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
         market.indexTimeMs = state.steadyMs;

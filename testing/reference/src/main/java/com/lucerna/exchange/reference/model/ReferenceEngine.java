@@ -192,7 +192,6 @@ public final class ReferenceEngine implements BatchExecutor {
             registry.forgetRejections();
             registry.clearPressureAttributes();
             state.markets.values().forEach(market -> market.previousMarginPpm = 0);
-            state.markets.values().forEach(market -> market.triggerWaitEndMs = 0);
             clocks.returnToVersion3();
         }
         if (!state.hasRules(RulesVersion.V3)) {

@@ -27,8 +27,6 @@ public final class PriceOracle {
     /** Traders control the basis, so its whole range must be well within the maintenance margin. */
     private static final int MARGIN_PER_MAX_BASIS = 10;
 
-    private static final long MAX_TRIGGER_WAIT_MS = 5_000;
-
     private final ExchangeState state;
     private final Funding funding;
     private final GainHold hold;
@@ -151,11 +149,6 @@ public final class PriceOracle {
         Arrays.sort(freshPrices, 0, freshCount);
         long indexTicks = ((long) freshPrices[(freshCount - 1) / 2] + freshPrices[freshCount / 2]) / 2;
         boolean wasFresh = market.hasFreshIndex(nowMs);
-        if (!wasFresh && MarketRecord.INDEX_PRICE_TICKS.get(record) != 0 && state.hasRules(RulesVersion.V4)) {
-            // The wait must end while this index is still fresh.
-            long waitMs = Math.min(MAX_TRIGGER_WAIT_MS, MarketRecord.INDEX_TIMEOUT_MS.get(record) / 2);
-            MarketRecord.TRIGGER_WAIT_END_MS.set(record, nowMs + waitMs);
-        }
         MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
         MarketRecord.INDEX_TIME_MS.set(record, nowMs);
         long maxBasisTicks = computeMaxBasisTicks(market);

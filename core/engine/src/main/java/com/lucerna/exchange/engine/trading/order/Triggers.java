@@ -8,11 +8,9 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
-import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
@@ -32,9 +30,6 @@ public final class Triggers {
     private final OrderRequest request = new OrderRequest();
     /** False only if no order is due. It spares most batches a pass over the markets. */
     private boolean mayHaveDueOrders = true;
-
-    /** Whether the last search passed an order that can become due without a new price. */
-    private boolean hasWaitingMarket;
 
     /**
      * By market and trigger kind, the last order that a search skipped during an unconfirmed step, or a price key of 0. No
@@ -81,7 +76,7 @@ public final class Triggers {
         for (int budget = SLICE_BUDGET; budget > 0 && mayHaveDueOrders; ) {
             long order = findNextDueOrder();
             if (order == NO_RECORD) {
-                mayHaveDueOrders = hasWaitingMarket;
+                mayHaveDueOrders = false;
                 return;
             }
             Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
@@ -96,34 +91,14 @@ public final class Triggers {
     private long findNextDueOrder() {
         int cursor = GlobalRecord.TRIGGER_CURSOR.get(state.global);
         long firstOrder = NO_RECORD;
-        hasWaitingMarket = false;
         for (Market market : state.markets.getListedMarkets()) {
             long order = findDueOrder(market);
-            if (order != NO_RECORD && isAwaitingOtherPrices(market)) {
-                hasWaitingMarket = true;
-                continue;
-            }
             if (order != NO_RECORD && market.id > cursor) {
                 return order;
             }
             firstOrder = firstOrder == NO_RECORD ? order : firstOrder;
         }
         return firstOrder;
-    }
-
-    /** After a gap in the prices, a stop would fail the fill check of an account whose other position is still stale. */
-    private boolean isAwaitingOtherPrices(Market market) {
-        long steadyMs = state.getSteadyMs();
-        if (steadyMs < MarketRecord.TRIGGER_WAIT_END_MS.get(market.record)) {
-            for (Market other : state.markets.getListedMarkets()) {
-                if (other.hasMode(MarketMode.OPEN)
-                        && !other.hasFreshIndex(steadyMs)
-                        && MarketRecord.OPEN_INTEREST_LOTS.get(other.record) > 0) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     private long findDueOrder(Market market) {
