@@ -23,3 +23,6 @@ slack in one bound hides an error in another unless an account is within a fract
 Of the 39 survivors, most look equivalent on reading (a fast path that falls back to the exact check, a second
 copy-on-write call on the same record). The rest sit at limits that no test reaches: the highest account and key id, the
 total caps on orders and sessions, and fee or fund cash at `BALANCE_LIMIT`.
+
+`HighestIdTest` and `FeeLimitScenarioTest` now reach the ids and the fee account's limit. Two mutants there, of the highest account id and of that limit, were tried again, and both are detected.
+The other mutants were not run again. The total caps and the fund's limit still have no test.

@@ -26,12 +26,24 @@ honest winners pay their share of A's deficit, and the pair keeps that share.
 
 Deleveraging at the bankruptcy price, as rules version 2 does without a fund, is such a rule for the shorts at the head of the queue. It would pass the
 expected failure, whose B is the only short. With other shorts, the owner gives B a low leverage, so that it ranks last and they pay.
+That rule was tried in the engine, on a gap from 100 to 75 in which A's deficit is 15,000, and then removed:
+
+| Shorts of 1,000 lots | The pair's profit | The honest short's gain |
+| --- | --- | --- |
+| B alone | 0 | |
+| B, and an honest one with half its equity | 15,000 | 10,000 instead of 25,000 |
+
+So it leaves the owner's profit whole, and moves the loss from the fund to a trader.
 
 The only other way is that gN > E never happens. That needs full collateral for a long, and no amount suffices for a short. Or it needs a mark that
 follows the index no faster than liquidations, and then anyone can trade against a mark whose next move is known.
 
 A daily limit on the fund was built in 6874b351 and removed in 08858a1, because it only moved the loss to honest winners. Margin tiers, position
 limits and the open-interest cap bound the amount.
+
+## Cost
+
+The part that is fixed costs more deleveraging, as above. The rest has no change, and so no cost.
 
 ## Tests
 
