@@ -14,6 +14,11 @@ and not to cancel in the others, and the operators see the same in both. So no t
 which waits 2 s for a silent gateway, can move. A gateway that ends while the operators are paused or down looks like one that is slow to reconnect. `shard_timeout_ms` sets the limit, and a dead-man switch does not
 depend on any gateway.
 
+If the client logs in elsewhere after its grace period, and its silent gateway does not deliver the disconnect within 5 s of that login, [the orders stay](third-engine-03-late-disconnect-cancels-long-after-login.md).
+
+**Runs.** On real processes, at a load average of over 200, the leader logged the loss 760 to 810 ms after the close in 7 of 7 kills. The process took 100 to 250 ms to exit. In an earlier run, which kept no log, a taker still
+filled 1.1 s after the signal in 1 of 3 kills; a slower exit would explain that.
+
 **Cost.** One input under rules version 4. After a gateway's crash its clients have the grace period to log in again, and no longer 5 s more. A running gateway whose working links the network resets, and that
 cannot reconnect for 750 ms, loses its sessions. The first version also caught a gateway that closed its links itself: [third-gateway-04](third-gateway-04-running-gateway-counts-as-stopped.md).
 

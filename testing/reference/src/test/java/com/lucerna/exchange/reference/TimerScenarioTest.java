@@ -81,13 +81,14 @@ final class TimerScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"1749, 1@100 2@99 |", "1750, 2@99 |"})
-    void lateDisconnectCancelsOnlyOrdersFromBeforeALoginAfterTheGracePeriod(long absenceMs, String expectedBook) {
+    @CsvSource({"1749, 3000, 1@100 2@99 |", "1750, 3000, 2@99 |", "1750, 5000, 2@99 |", "1750, 5001, 1@100 2@99 |"})
+    void lateDisconnectCancelsOnlyOrdersFromBeforeALoginAfterTheGracePeriod(
+            long absenceMs, long sinceLoginMs, String expectedBook) {
         EncodedMessage disconnect = placeBidAndEncodeDisconnect(0);
         driver.setTimeMs(driver.getTimeMs() + absenceMs);
         driver.logInKey(A, true);
         placeOrder(A, Side.BUY, 2, 99);
-        driver.advanceTime(3_000);
+        driver.advanceTime(sinceLoginMs);
 
         driver.executeInputs(disconnect, disconnect);
         driver.drainPendingWork();

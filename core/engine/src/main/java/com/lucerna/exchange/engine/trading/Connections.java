@@ -30,6 +30,9 @@ final class Connections {
     /** A client's next login is delayed as its disconnect was, so a delay up to this does not shorten the grace period. */
     private static final long TOLERATED_DISCONNECT_DELAY_MS = 1_000;
 
+    /** By then a client that has logged in again relies on the orders that it has found open. */
+    private static final long MAX_LATE_CANCEL_DELAY_MS = 5_000;
+
     private final ExchangeState state;
     private final Sessions sessions;
     private final EventWriter events;
@@ -109,7 +112,8 @@ final class Connections {
             return;
         }
         long sinceLoginMs = state.getSteadyMs() - SessionRecord.SUPERSEDED_TIME_MS.get(session);
-        if (usedGraceMs < sinceLoginMs + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global)) {
+        if (sinceLoginMs > MAX_LATE_CANCEL_DELAY_MS
+                || usedGraceMs < sinceLoginMs + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global)) {
             return;
         }
         long lastOrderId = SessionRecord.SUPERSEDED_ORDER_ID.get(session);

@@ -136,6 +136,7 @@ final class Sessions {
             if (session.id == input.sessionId()
                     && session.connectionId == input.connectionId() + 1L
                     && session.supersededTimeMs != 0
+                    && state.steadyMs <= session.supersededTimeMs + 5_000
                     && session.supersededTimeMs >= graceEndMs) {
                 session.supersededTimeMs = 0;
                 session.key.account().openOrders.values().stream()
