@@ -8,7 +8,8 @@ Eleven bugs in a row came from the rule that operators keep their log for the ar
    An archive counts if it is as complete as the best one so far: it starts as early, and has no later hole.
 2. If such an archive has an entry and reaches one operator, every operator that is connected to that one releases it.
 
-If the only archive that counts loses a block of released entries, it still counts, since there is no better one to wait for. At first any such hole was excused, which was
+If the only archive that counts loses a block of released entries, it still counts, since there is no better one to wait for. An archive that was silent for an epoch
+no longer stands in the way of that. At first any such hole was excused, which was
 [third-money-05](bugs/third-money-05-two-archives-each-get-a-hole.md).
 
 Three paths drop unreleased entries from one log, while another keeps them: a standby that is short of space, a prefix with a damaged record, and a follower whose

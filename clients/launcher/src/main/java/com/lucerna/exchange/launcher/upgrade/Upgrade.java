@@ -415,7 +415,9 @@ public final class Upgrade {
         if (generation <= confirmedGeneration && !waitUntilArchived(generation)) {
             throw new UserInputException(
                     "generation=" + generation
-                            + " holds entries that no archive has; start an archive, or stop these operators to accept a hole in the history, and run 'lucerna upgrade retire'");
+                            + " holds entries that no archive has; start an archive, or accept a hole in the history with '"
+                            + ArchivePin.DECLARATION_COMMAND
+                            + "' (stop these operators instead if they run an earlier release), and run 'lucerna upgrade retire'");
         }
         cluster.retireGeneration(generation);
     }

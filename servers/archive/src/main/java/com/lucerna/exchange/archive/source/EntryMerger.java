@@ -170,8 +170,13 @@ final class EntryMerger {
         return true;
     }
 
-    /** Reacts to {@code position} being pruned on every operator. The snapshot at {@code checkpointPosition} ends a hole. */
-    void skipPrunedPosition(long position, long checkpointPosition) {
+    /**
+     * Reacts to {@code position} being pruned on every operator. The snapshot at {@code checkpointPosition} ends a hole.
+     *
+     * @param owedPosition the first position that the operators keep for the archives. It ends a hole if it is earlier,
+     *     because they count no archive that lacks it.
+     */
+    void skipPrunedPosition(long position, long checkpointPosition, long owedPosition) {
         if (position < conflictPosition) {
             unavailablePosition = position;
             searchDistance = 1;
@@ -181,7 +186,8 @@ final class EntryMerger {
         } else if (repairPosition != 0) {
             endRepair();
         } else if (checkpointPosition >= position) {
-            resumePosition = checkpointPosition + 1;
+            boolean isOwed = log.getLastPosition() > 0 && owedPosition > position;
+            resumePosition = isOwed ? Math.min(owedPosition, checkpointPosition + 1) : checkpointPosition + 1;
             LOGGER.warn(
                     "no operator holds position={}; the archive continues at position={}", position, resumePosition);
         }

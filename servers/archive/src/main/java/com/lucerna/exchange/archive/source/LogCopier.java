@@ -260,7 +260,11 @@ public final class LogCopier implements Agent {
             CheckpointCertificate certificate = clusters.getLatestCertificate();
             merger.skipPrunedPosition(
                     merger.getStartPosition(candidates.getFirst().verifiedPosition),
-                    certificate == null ? 0 : certificate.checkpoint().inputPosition());
+                    certificate == null ? 0 : certificate.checkpoint().inputPosition(),
+                    candidates.stream()
+                            .mapToLong(each -> each.owedPosition)
+                            .max()
+                            .orElseThrow());
         }
     }
 

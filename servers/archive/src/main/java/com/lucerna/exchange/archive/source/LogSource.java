@@ -41,6 +41,9 @@ final class LogSource implements OperatorLink.Handler {
     /** 0 while the operator is unreachable or recovers. */
     long verifiedPosition;
 
+    /** The first position that this operator keeps for the archives. */
+    long owedPosition;
+
     long verifiedTimeMs;
     boolean isLeader;
 
@@ -107,6 +110,7 @@ final class LogSource implements OperatorLink.Handler {
                 redialDelayNs = 0;
                 verifiedPosition = status.verifiedPosition();
                 verifiedTimeMs = status.verifiedTimeMs();
+                owedPosition = Math.max(status.archivedPosition() + 1, status.archiveCoveredPosition());
                 isLeader = status.isLeader() == Flag.YES;
             }
             case ExportedEntriesDecoder.TEMPLATE_ID -> entriesHandler.accept(this, frame);

@@ -24,6 +24,8 @@ class EntryMergerTest {
     Path directory;
 
     private boolean isRestored;
+    private long latestCheckpointPosition;
+    private long owedPosition;
     private List<Long> checkpointPositions = List.of();
 
     /** The archive holds 100 entries. The cluster holds 120, which differ from {@code forkPosition} on. */
@@ -42,6 +44,16 @@ class EntryMergerTest {
         assertThat(numbers.subList(0, 100)).containsOnly(1L);
         assertThat(numbers.subList(100, 110)).containsOnly(0L);
         assertThat(numbers.subList(110, 120)).containsOnly(2L);
+    }
+
+    /** The cluster has pruned through position 105, and its latest checkpoint is at position 115. */
+    @ParameterizedTest(name = "owedPosition={0}")
+    @CsvSource({"108, 7", "103, 15", "119, 15"})
+    void continuesWithTheEntriesThatTheOperatorsKeepForIt(long firstOwedPosition, int missingCount) throws IOException {
+        owedPosition = firstOwedPosition;
+        latestCheckpointPosition = 115;
+
+        assertThat(Collections.frequency(followCluster(101, 105), 0L)).isEqualTo(missingCount);
     }
 
     /** The last registered checkpoint that both histories share is at position 30. */
@@ -106,7 +118,8 @@ class EntryMergerTest {
                 merger.startStream();
                 long position = merger.getStartPosition(120);
                 if (position <= prunedPosition) {
-                    merger.skipPrunedPosition(position, prunedPosition);
+                    merger.skipPrunedPosition(
+                            position, Math.max(prunedPosition, latestCheckpointPosition), owedPosition);
                     continue;
                 }
                 while (position <= 120

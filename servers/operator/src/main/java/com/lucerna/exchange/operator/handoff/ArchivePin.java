@@ -87,6 +87,10 @@ public final class ArchivePin {
     private volatile Coverage coverage = WHOLE_HISTORY;
 
     private String rejectionReason = "";
+
+    /** The archives that have counted since the last release of an epoch. */
+    private long activeIdMask;
+
     private long recordedBaseIndex;
     private long releasedIndex;
     private long neededEpoch;
@@ -255,7 +259,14 @@ public final class ArchivePin {
             return;
         }
         rejectionReason = "";
+        activeIdMask |= 1L << report.archiveId();
+        long previousEpoch = neededEpoch;
         advancePosition(report.position(), report.timeMs());
+        if (neededEpoch > previousEpoch && report.position() + 1 >= nextPosition) {
+            // The log is pruned past an archive that was silent for an epoch, so it is no longer worth waiting for.
+            coverage = new Coverage(archives.retainArchives(activeIdMask), coverage.continuousPosition());
+            activeIdMask = 0;
+        }
     }
 
     /**

@@ -19,6 +19,12 @@ public record CompleteArchives(long firstPosition, long continuousPosition, long
         return report.firstPosition() <= firstPosition && report.continuousPosition() <= continuousPosition;
     }
 
+    /** Forgets the archives outside {@code activeIdMask}, unless that leaves none. */
+    CompleteArchives retainArchives(long activeIdMask) {
+        long retainedMask = idMask & activeIdMask;
+        return retainedMask == 0 ? this : new CompleteArchives(firstPosition, continuousPosition, retainedMask);
+    }
+
     boolean hasSamePositions(CompleteArchives other) {
         return firstPosition == other.firstPosition && continuousPosition == other.continuousPosition;
     }
@@ -32,10 +38,12 @@ public record CompleteArchives(long firstPosition, long continuousPosition, long
     CompleteArchives applyReport(ArchivePin.Report report, boolean isCurrent, long nextPosition) {
         long idBit = 1L << report.archiveId();
         if (isMatchedBy(report)) {
-            boolean hasMore = report.continuousPosition() <= firstPosition
-                    && (report.firstPosition() < firstPosition || continuousPosition > firstPosition);
+            // An earlier start with a hole in what the others hold is no improvement.
+            long nextFirstPosition =
+                    report.continuousPosition() <= firstPosition ? report.firstPosition() : firstPosition;
+            boolean hasMore = nextFirstPosition < firstPosition || report.continuousPosition() < continuousPosition;
             return hasMore && isCurrent
-                    ? fromReport(report)
+                    ? new CompleteArchives(nextFirstPosition, report.continuousPosition(), idBit)
                     : new CompleteArchives(firstPosition, continuousPosition, idMask | idBit);
         }
         if (report.firstPosition() > firstPosition) {

@@ -86,6 +86,36 @@ class ArchiveCoverageTest {
         assertThat(pin.isUnarchived(130)).isFalse();
     }
 
+    /** The second archive has a new disk, or is gone. */
+    @ParameterizedTest(name = "isSecondRunning={0}")
+    @ValueSource(booleans = {false, true})
+    void damagedArchiveCountsOnceTheLogIsPrunedPastTheOtherOne(boolean isSecondRunning) {
+        pin.recordReport(createSecondReport(20, 1));
+        for (long epoch = 3; epoch <= 5; epoch++) {
+            pin.sampleState(epoch, 10 * epoch, 0, 10 * epoch, epoch * 1_000_000_000L);
+            if (isSecondRunning) {
+                pin.recordReport(new ArchivePin.Report(1, 10 * epoch + 5, 0, 31, 31, false));
+            }
+            pin.recordReport(createReport(10 * epoch + 5, 1, 1));
+        }
+
+        pin.recordReport(createReport(100, 1, 12));
+
+        assertThat(pin.isUnarchived(100)).isFalse();
+    }
+
+    @Test
+    void archiveWithAnEarlierHoleDisplacesOneWithALaterHole() {
+        pin.declareArchivesLost();
+        pin.recordReport(createSecondReport(600, 512));
+        pin.recordReport(createReport(610, 1, 314));
+
+        pin.recordReport(createSecondReport(700, 512));
+
+        assertThat(pin.isUnarchived(610)).isFalse();
+        assertThat(pin.isUnarchived(611)).isTrue();
+    }
+
     @Test
     void declarationReachesAPeerAndSoDoesItsEnd() {
         pin.recordReport(createReport(20, 1, 1));
