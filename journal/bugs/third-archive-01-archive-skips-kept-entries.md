@@ -1,6 +1,10 @@
 # third-archive-01: an archive with a hole also skips the entries that operators keep for it, and never counts
 
-State: fixed.
+State: open.
+
+**What remains.** A gap still reaches to the latest checkpoint, although operators may hold some of its entries. If unreleased entries are lost too, as when the old operators of an upgrade
+are stopped too early, the archive does not even copy the rest (`EntryMergerTest.skipsOnlyTheEntriesThatNoOperatorHolds`, an expected failure). A fix needs the operators' oldest position,
+and a snapshot there, which they do not keep. It has not been tried.
 
 **Found by** an independent model tester, on real processes.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.archive.log.TestEntries;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +55,18 @@ class EntryMergerTest {
         latestCheckpointPosition = 115;
 
         assertThat(Collections.frequency(followCluster(101, 105), 0L)).isEqualTo(missingCount);
+    }
+
+    /** The operators that held the first owed entries have been stopped. */
+    @Test
+    @ExpectedFailure(bug = "third-archive-01", message = "the entries that the archive lacks")
+    void skipsOnlyTheEntriesThatNoOperatorHolds() throws IOException {
+        owedPosition = 103;
+        latestCheckpointPosition = 115;
+
+        assertThat(Collections.frequency(followCluster(101, 105), 0L))
+                .as("the entries that the archive lacks")
+                .isEqualTo(5);
     }
 
     /** The last registered checkpoint that both histories share is at position 30. */
