@@ -9,8 +9,8 @@ might yet be undone.
 
 **Cause.** A step shows only against the monotonic clock of a running process.
 
-**Fix.** When a starting operator first has the times of peers that form a majority, it counts its difference from the median as a step that has just happened. That moves its own sample onto the median, so it
-cannot move the median. If a majority starts together, no such peers exist, and a step is the same input as an outage.
+**Fix.** When a starting operator first knows a time on which a majority of all operators agrees, it counts its difference from that as a step that has just happened. That majority decides the median anyway.
+The first version used the median of the known clocks ([third-engine-04](third-engine-04-restart-adopts-minority-clock.md)). If a majority starts together, no such peers exist, and a step is the same input as an outage.
 
 **Cost.** Restarts of most operators during a right step delay its confirmation by up to one more period, at most 10 minutes.
 

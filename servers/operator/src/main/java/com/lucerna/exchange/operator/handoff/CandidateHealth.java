@@ -90,7 +90,8 @@ public final class CandidateHealth {
 
     private boolean hasWrongTime() {
         return !replica.getControlEntries().isActivated()
-                && sourceClock.differsFrom(logClock.getClusterTimeMs(), logClock.getMonotonicMs());
+                && (sourceClock.differsFrom(logClock.getClusterTimeMs(), logClock.getMonotonicMs())
+                        || sourceClock.differsFrom(logClock.getSteppedClusterTimeMs(), logClock.getMonotonicMs()));
     }
 
     /** Returns for how long blue may have advanced without this operator's knowledge. */

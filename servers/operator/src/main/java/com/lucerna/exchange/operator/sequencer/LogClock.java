@@ -45,7 +45,7 @@ public final class LogClock {
     private boolean isMedianDisputed;
 
     private boolean isDisputeLogged = true;
-    /** Whether the own clock has been compared with those of peers that form a majority. */
+    /** Whether the own clock has been compared with a time on which a majority agrees. */
     private boolean isStartCompared;
 
     /** How far log time is ahead of the confirmed time, as the offsets report it. */
@@ -81,13 +81,16 @@ public final class LogClock {
     public void recordPeerTime(int peerId, long confirmedTimeMs, long stepMs, long maxAgeMs) {
         recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
         recordTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
-        if (!isStartCompared && confirmedClock.getKnownCount() - 1 > sampleMonotonicTimesMs.length / 2) {
-            // This operator may have started during a step. Otherwise a rolling restart would confirm that at once.
-            isStartCompared = true;
-            long medianMs = confirmedClock.selectTimeMs(getConfirmedTimeMs(), getMonotonicMs(), /* logTimeMs= */ 0);
-            stepFilter.assumeStepFrom(medianMs, getMonotonicMs());
-            recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
+        if (!isStartCompared) {
+            confirmedClock.findMajorityTimeMs(getMonotonicMs()).ifPresent(this::compareStartWithMajority);
         }
+    }
+
+    /** This operator may have started during a step. Otherwise a rolling restart would confirm that at once. */
+    private void compareStartWithMajority(long majorityTimeMs) {
+        isStartCompared = true;
+        stepFilter.assumeStepFrom(majorityTimeMs, getMonotonicMs());
+        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
     }
 
     private void recordTime(int id, long confirmedTimeMs, long stepMs, long maxAgeMs) {
@@ -145,6 +148,11 @@ public final class LogClock {
     /** Returns the median of the operators' clocks, without an unconfirmed step. */
     public long getClusterTimeMs() {
         return confirmedClock.clampToLowerMedianMs(getConfirmedTimeMs(), getMonotonicMs());
+    }
+
+    /** Returns that median with an unconfirmed step. */
+    public long getSteppedClusterTimeMs() {
+        return steppedClock.clampToLowerMedianMs(wallClock.time(), getMonotonicMs());
     }
 
     /** Returns how far this operator's wall clock is ahead of the median, or of the log if that is later. */

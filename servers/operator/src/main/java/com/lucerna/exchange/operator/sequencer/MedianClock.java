@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * The median of one clock of each operator. A sample has an unknown age, so each clock is kept as a lower and an upper
@@ -70,8 +71,15 @@ final class MedianClock {
         }
     }
 
-    int getKnownCount() {
-        return knownCount;
+    /** Returns the lower median if a majority of all operators agrees with it, so that the unknown clocks cannot move it. */
+    OptionalLong findMajorityTimeMs(long monotonicMs) {
+        int majorityCount = minOffsetsMs.length / 2 + 1;
+        for (int index = 0; index + majorityCount <= knownCount; index++) {
+            if (sortedMinOffsetsMs[index + majorityCount - 1] - sortedMinOffsetsMs[index] <= 2 * TOLERANCE_MS) {
+                return OptionalLong.of(monotonicMs + sortedMinOffsetsMs[(knownCount - 1) / 2]);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     private void sortOffsets() {

@@ -221,6 +221,17 @@ class LogClockTest {
         assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs + stepMs);
     }
 
+    @ParameterizedTest(name = "ownError={0} firstPeersError={1}")
+    @CsvSource({"0, -3600000", "3600000, 0"})
+    void startingOperatorAdoptsNoTimeOfAMinority(long ownError, long firstPeersError) {
+        ownErrorMs = ownError;
+        clock = new LogClock(0, 5, () -> TRUE_TIME_MS + ownErrorMs, () -> 0);
+        for (int peerId = 1; peerId < 5; peerId++) {
+            clock.recordPeerTime(peerId, TRUE_TIME_MS + (peerId <= 2 ? firstPeersError : ownError), 0, 0);
+        }
+        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + ownError);
+    }
+
     /** Both clocks are truncated to milliseconds, so a step measures 1 ms less at some times. */
     @ParameterizedTest
     @CsvSource({"1000, 999", "999, 1000", "-1000, -999", "-999, -1000", "900, 899"})

@@ -84,6 +84,18 @@ class HandoffReadinessTest {
         });
     }
 
+    @ParameterizedTest(name = "offsetMs={0} on operatorCount={1}")
+    @CsvSource({"3600000, 2, false", "-3600000, 3, false", "3600000, 1, true"})
+    void greenDoesNotTakeOverDuringAStepOfMostOfItsClocks(long offsetMs, int operatorCount, boolean isCommitExpected) {
+        assertPasses(3, 1_000, simulation -> {
+            Upgrade upgrade = startUpgrade(simulation);
+            upgrade.green.listHosts().stream().limit(operatorCount).forEach(host -> host.setClockOffsetMs(offsetMs));
+            upgrade.announce();
+
+            assertOutcome(simulation, upgrade, isCommitExpected, List.of());
+        });
+    }
+
     @Test
     void greenRemembersADivergenceAcrossARestart() {
         assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
