@@ -1,6 +1,7 @@
 # What the fixes since 4cf8e2c cost
 
 Each bug's file names its own cost. These runs measure them together, on an idle machine with 32 cores that holds all servers and clients on one disk. The two commits alternated.
+[Performance](../docs/performance.md#the-reference-workload) has the runs with three operators.
 
 ```sh
 lucerna bench bench/workloads/reference.toml --set cluster.operators=5 --set phase.warm-up.duration_s=20 --set phase.peak.duration_s=75

@@ -24,6 +24,7 @@ The simulator now combines rollbacks with gateway kills, power losses, pauses, d
 - No checkpoint is signed while an operator and all gateways are missing.
 - Every result, event and read waits for one or two syncs of its gateway's disk, in series after the operators' sync, and an event for those of each relay too. A busy gateway
   writes 4 KiB back to back, which slows the logs that share its disk. A history read can take one more round trip to the leader.
+- On a quiet host the reference workload's p99 rose from 1.06 to 2.96 ms, and its median from 0.55 to 1.48 ms, in [one run each](../../docs/performance.md#the-reference-workload) with all other fixes. That misses the required 1.1 ms.
 - A gateway whose disk stalls or fails serves nobody, and is no witness. Its clients get `CutOff` after 300 ms and `NO_MAJORITY` after 800 ms.
 - `PeerStatus` has four more fields, and `LossDeclaration` is a new message. Gateways have the new file `witness-v1`.
 
