@@ -1,23 +1,11 @@
 # Journal
 
 The files in this directory record design decisions. `bugs/` has one file for each bug: who found it, its cause, the fix with its
-cost, and its test. An id that starts with `new-` or `found-` names a bug that was found while the others were being fixed.
+cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-` names a bug that was found while the others were being fixed.
 
 | Id | State | Bug |
 | --- | --- | --- |
-| [clients-05-rejection-limit](bugs/clients-05-rejection-limit.md) | open | A rejection beyond an account's limit is remembered for only a minute |
-| [clients-11-events-without-leader](bugs/clients-11-events-without-leader.md) | open | A gateway without a leader sends private events to a revoked key |
-| [core-09](bugs/core-09-missing-oldest-segment.md) | open | The loss of the oldest log file goes undetected |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
-| [found-clients-01](bugs/found-clients-01-pause-expires-later-commands.md) | open | After a pause of the client, later commands expire for seconds |
-| [found-core-04](bugs/found-core-04-orders-trade-after-disconnect-in-outage.md) | open | After an outage, the orders of a disconnected session trade long after its grace period |
-| [found-engine-05](bugs/found-engine-05-taker-on-other-gateway-overtakes-disconnect.md) | open | After an outage, a taker on another gateway trades with the orders of a session that has left |
-| [found-last-01](bugs/found-last-01-web-orders-fill-memory-limit.md) | open | Rejected web orders fill the memory limit |
-| [found-last-03](bugs/found-last-03-overlapping-faults-start-no-grace.md) | open | Two faults that barely overlap start no grace period |
-| [found-late-02](bugs/found-late-02-restart-check-counts-stalled-follower.md) | open | The check before a restart counts a follower that stores no entries |
-| [found-late-05](bugs/found-late-05-reset-on-a-full-volume.md) | open | A follower on a full volume loads a checkpoint but frees no space |
-| [found-pin-01](bugs/found-pin-01-empty-leader-counts-incomplete-archive.md) | open | A leader that started with an empty disk makes its followers drop unarchived entries |
-| [kb02](bugs/kb02-old-disk-trusted-after-timeout.md) | open | An old disk is trusted after a timeout |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
 | [kb05](bugs/kb05-reused-and-late-ids.md) | open | A reused client order id is taken for a retry, and a late retry for a new order |
 | [kb07-cancel-symbol](bugs/kb07-cancel-symbol-key-without-read-scope.md) | open | A cancel can ignore its symbol |
@@ -32,20 +20,23 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [kb24-old-backup](bugs/kb24-old-backup-cannot-be-restored.md) | open | A backup cannot be restored once a later checkpoint is registered |
 | [kb25](bugs/kb25-inputs-without-trader-signature.md) | open | Inputs carry no trader's signature |
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | open | A restore makes revoked keys valid again |
+| [lead-clock-step-cancels-absent-session](bugs/lead-clock-step-cancels-absent-session.md) | open | A forward step of the clocks counts toward the disconnect grace period |
+| [lead-request-lifetime](bugs/lead-request-lifetime.md) | open | A request that is stamped during a wrong clock step keeps that step as its lifetime |
+| [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | open | A stop order is cancelled with `MARGIN` after a gap in the prices |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
-| [new-money-03](bugs/new-money-03-basis-passes-collateral.md) | open | The collateral of a halted position leaves through the basis |
-| [new-registry-01](bugs/new-registry-01-changes-without-receipt.md) | open | A rollback of both copies goes undetected if no receipt covers the lost changes |
-| [new-registry-07](bugs/new-registry-07-new-cluster-counts-incomplete-archive.md) | open | After an upgrade the new cluster counts an incomplete archive |
-| [new-registry-09](bugs/new-registry-09-old-deposits-not-debited.md) | open | An accepted loss does not debit wallets for deposits whose receipts are gone |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
 | [record-03-unanswered-login-takes-session](bugs/record-03-unanswered-login-takes-session.md) | open | A login without a reply can take the session |
+| [review-02-false-claim-after-recovery](bugs/review-02-false-claim-after-recovery.md) | open | A gateway's false report of the announced generation retires an operator |
+| [stall-five-operators](bugs/stall-five-operators.md) | open | With five operators, one load thread fell 40 to 49 s behind |
 | [stall-reconnect-storm](bugs/stall-reconnect-storm.md) | open | Refusals and a late answer when most clients reconnect at once |
+| [x6-silent-gateway](bugs/x6-silent-gateway.md) | open | Cancel-on-disconnect fires up to 5 s late after a gateway's death |
 | [new-history-03](bugs/new-history-03-ccxt-pagination-and-fees.md) | no bug | CCXT's paginated `fetchLedger` is short, and `fetchTradingFees` throws |
 | [clients-01](bugs/clients-01-subscribe-corrupts-watched-book.md) | fixed | Subscribe beside watchBook loses events |
 | [clients-02](bugs/clients-02-stream-confirmed-early.md) | fixed | A WebSocket stream misses its first events |
 | [clients-03](bugs/clients-03-json-null-parameter.md) | fixed | A JSON null becomes the client order id "null" |
 | [clients-04](bugs/clients-04-unread-output.md) | fixed | A connection that does not read exhausts a server's heap |
 | [clients-05](bugs/clients-05-rejected-retry.md) | fixed | A web order executes after its retry was rejected |
+| [clients-05-rejection-limit](bugs/clients-05-rejection-limit.md) | fixed | A rejection beyond an account's limit is remembered for only a minute |
 | [clients-06](bugs/clients-06-lagging-follower-rejects-depth.md) | fixed | A lagging follower ends the depth subscriptions of a new market |
 | [clients-06-web](bugs/clients-06-web-silent-stream-after-rejection.md) | fixed | A WebSocket stream stays open after its feed has ended |
 | [clients-07](bugs/clients-07-watch-book-loops.md) | fixed | WatchBook loops on a quiet market |
@@ -53,6 +44,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [clients-08-web](bugs/clients-08-web-stalled-streams.md) | fixed | A gateway that is cut off keeps its WebSocket streams open |
 | [clients-09](bugs/clients-09-call-order.md) | fixed | The calls of one connection take effect out of order |
 | [clients-10](bugs/clients-10-close-fires-cancel-on-disconnect.md) | fixed | An orderly close fires cancel-on-disconnect |
+| [clients-11-events-without-leader](bugs/clients-11-events-without-leader.md) | fixed | A gateway without a leader sends private events to a revoked key |
 | [clients-11](bugs/clients-11-revoked-key-reads.md) | fixed | A revoked key reads at a gateway that was paused |
 | [console-01-to-09](bugs/console-01-to-09-misleading-displays.md) | fixed | The console and the demo mislead or fail after faults |
 | [core-01](bugs/core-01-operator-without-state-blocks-election.md) | fixed | One operator without a state keeps a healthy majority from electing a leader |
@@ -63,6 +55,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [core-06](bugs/core-06-log-thresholds-ignore-volume-size.md) | fixed | The thresholds of log space ignore the size of the volume |
 | [core-07](bugs/core-07-small-max-payload-stops-leaders.md) | fixed | An accepted `max_payload_bytes` lets one valid frame stop a majority |
 | [core-08](bugs/core-08-segments-of-another-operator.md) | fixed | An operator accepts another operator's log files |
+| [core-09](bugs/core-09-missing-oldest-segment.md) | fixed | The loss of the oldest log file goes undetected |
 | [engine-01](bugs/engine-01-cache-outlives-clock-step.md) | fixed | After a brief clock step, a restart changes acknowledged results |
 | [engine-02](bugs/engine-02-haircut-without-gain.md) | fixed | A haircut takes a deposit that gained nothing |
 | [engine-03](bugs/engine-03-no-grace-after-gateway-outage.md) | fixed | An outage of the gateways starts no grace period |
@@ -70,6 +63,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [engine-05](bugs/engine-05-settlement-skips-gain-hold.md) | fixed | A final funding and a settlement leave a deficit that nobody pays |
 | [engine-06](bugs/engine-06-leverage-change-keeps-basis.md) | fixed | A change of leverage lets two accounts drain the fund at a constant index |
 | [engine-07](bugs/engine-07-order-trades-after-dead-man-deadline.md) | fixed | After an outage, an order trades long after the deadline of its dead-man switch |
+| [found-clients-01](bugs/found-clients-01-pause-expires-later-commands.md) | fixed | After a pause of the client, later commands expire for seconds |
 | [found-clients-02](bugs/found-clients-02-watch-account-disturbs-a-subscription.md) | fixed | `watchAccount` makes a running subscription skip or repeat events |
 | [found-clients-03](bugs/found-clients-03-listener-exception-ends-watch-account.md) | fixed | One exception of the listener ends `watchAccount` |
 | [found-clients-04](bugs/found-clients-04-batch-unknown-reported-as-rejected.md) | fixed | CCXT reports a batch's unknown outcomes as rejections |
@@ -78,27 +72,46 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [found-core-01](bugs/found-core-01-half-connected-peer-blocks-election.md) | fixed | A half-connected former leader keeps a healthy majority from electing a leader |
 | [found-core-02](bugs/found-core-02-leader-without-registry.md) | fixed | No deposit is credited while the leader alone cannot reach the registry |
 | [found-core-03](bugs/found-core-03-confirmed-logout-cancels-orders.md) | fixed | A confirmed logout is lost, and cancel-on-disconnect fires |
+| [found-core-04](bugs/found-core-04-orders-trade-after-disconnect-in-outage.md) | fixed | After an outage, the orders of a disconnected session trade long after its grace period |
 | [found-core-05](bugs/found-core-05-slow-clock-of-two.md) | fixed | With one operator down, one slow clock trades expired orders and later fires timers |
 | [found-engine-01](bugs/found-engine-01-reduce-only-stops-outgrow-memory.md) | fixed | Reduce-only stop orders grow the state past its memory limit |
 | [found-engine-02](bugs/found-engine-02-clock-step-cancels-reconnecting-session.md) | fixed | A clock step that is undone cancels the orders of a session that was away for 110 ms |
 | [found-engine-03](bugs/found-engine-03-handoff-to-cluster-over-memory-limit.md) | fixed | An upgrade hands off to a cluster whose state is over its memory limit |
 | [found-engine-04](bugs/found-engine-04-operator-pause-erases-gateway-outage.md) | fixed | Two overlapping faults make an outage of 7 s that starts no grace period |
+| [found-engine-05](bugs/found-engine-05-taker-on-other-gateway-overtakes-disconnect.md) | fixed | After an outage, a taker on another gateway trades with the orders of a session that has left |
+| [found-final-01](bugs/found-final-01-replaced-disk-prunes-peers.md) | fixed | One operator with a new disk makes all operators prune entries that no archive has |
+| [found-final-02](bugs/found-final-02-account-replay-drops-gateway.md) | fixed | A replay to a slow listener makes the session drop a healthy gateway |
+| [found-last-01](bugs/found-last-01-web-orders-fill-memory-limit.md) | fixed | Rejected web orders fill the memory limit |
 | [found-last-02](bugs/found-last-02-returned-archive-displaces-replacement.md) | fixed | An archive that returns with a hole disqualifies its replacement |
+| [found-last-03](bugs/found-last-03-overlapping-faults-start-no-grace.md) | fixed | Two faults that barely overlap start no grace period |
 | [found-last-04](bugs/found-last-04-empty-operator-releases-peers-logs.md) | fixed | One operator with a new disk makes all operators prune unarchived entries |
 | [found-late-01](bugs/found-late-01-operator-without-archive-report.md) | fixed | An operator without a report of the archive waits for entries that are archived |
+| [found-late-02](bugs/found-late-02-restart-check-counts-stalled-follower.md) | fixed | The check before a restart counts a follower that stores no entries |
+| [found-late-03](bugs/found-late-03-follower-without-archive-link.md) | fixed | A follower that is cut off from a healthy archive fills its log |
+| [found-late-04](bugs/found-late-04-full-follower-misses-archive-return.md) | fixed | A full follower without a state never learns that the archive has returned |
+| [found-late-05](bugs/found-late-05-reset-on-a-full-volume.md) | fixed | A follower on a full volume loads a checkpoint but frees no space |
 | [found-ops-01](bugs/found-ops-01-restore-revives-aborted-handoff.md) | fixed | A restore revives an aborted handoff, and no withdrawal is paid again |
 | [found-ops-02](bugs/found-ops-02-restored-operators-lack-latest-snapshot.md) | fixed | A standby cannot load after a restore from a backup |
 | [found-ops-03](bugs/found-ops-03-raised-retention-disqualifies-archive.md) | fixed | A raised retention makes the operators stop counting the only archive |
 | [found-ops-04](bugs/found-ops-04-damage-in-superseded-data-blocks-restore.md) | fixed | Damage in data that a snapshot supersedes blocks restore |
 | [found-ops-05](bugs/found-ops-05-second-accept-loss-uses-stale-receipt.md) | fixed | A second accepted loss on the same backup leaves the registry stopped |
+| [found-pin-01](bugs/found-pin-01-empty-leader-counts-incomplete-archive.md) | fixed | A leader that started with an empty disk makes its followers drop unarchived entries |
 | [found-recovery-01](bugs/found-recovery-01-returning-archive-disqualifies-both.md) | fixed | An archive that returns far behind makes the operators count no archive |
 | [found-recovery-02](bugs/found-recovery-02-receipt-upload-blocks-deposits.md) | fixed | One timeout makes every operator upload all its deposit receipts |
 | [found-recovery-03](bugs/found-recovery-03-restart-on-exhausted-log-ignores-archive.md) | fixed | After a restart on an exhausted log, the archive's return frees nothing |
+| [found-sdk-01](bugs/found-sdk-01-pause-still-expires-commands.md) | fixed | After a pause of the client, later commands still expire |
+| [found-sdk-02](bugs/found-sdk-02-long-account-replay-expires-cancels.md) | fixed | A cancel expires during a long replay of an account |
 | [found-state-01](bugs/found-state-01-snapshot-replaces-unarchived-log.md) | fixed | A snapshot replaces log entries that no archive has |
 | [found-state-02](bugs/found-state-02-one-fast-clock-cancels-orders.md) | fixed | After an outage, one clock that is ahead cancels orders under rules version 3 |
 | [found-state-03](bugs/found-state-03-archive-pin-fills-standby-log.md) | fixed | A standby that no archive knows fills its log |
 | [found-state-04](bugs/found-state-04-rolling-restart-drops-unarchived-log.md) | fixed | A rolling restart while the archive is down leaves a hole in the history |
 | [found-state-05](bugs/found-state-05-operator-that-cannot-save-defeats-alignment.md) | fixed | Slow operators still alternate if the third runs but cannot save |
+| [found-tools-01](bugs/found-tools-01-restart-check-ignores-links.md) | fixed | The check before a restart passes although the other operators refuse each other |
+| [found-tools-02](bugs/found-tools-02-restart-check-counts-replay.md) | fixed | The check before a restart counts an operator that still replays |
+| [found-tools-03](bugs/found-tools-03-restart-check-needs-status-ports.md) | fixed | A firewall on the status ports blocks every installation |
+| [found-tools-04](bugs/found-tools-04-root-owned-pid-files.md) | fixed | Commands that run as root leave pid files and a witness file that the servers' user cannot open |
+| [found-tools-05](bugs/found-tools-05-console-trade-heading.md) | fixed | The console names a false start of its list of trades |
+| [found-tools-06](bugs/found-tools-06-slow-status-stops-last-gateway.md) | fixed | On a busy host a rolling restart stops the only running gateway first |
 | [found-web-01](bugs/found-web-01-links-to-revoked-registry.md) | fixed | Servers keep using a registry whose certificate is revoked |
 | [found-web-02](bugs/found-web-02-full-port-refuses-second-connection.md) | fixed | A full web port refuses the second connection of an address |
 | [found-web-03](bugs/found-web-03-going-back-from-later-rules.md) | fixed | Going back a release after a change of rules crashes the new operators |
@@ -112,6 +125,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [handoff-07](bugs/handoff-07-cut-off-standby-reported-ready.md) | fixed | A cut-off standby reports `READY` with a lag of 0 |
 | [handoff-08](bugs/handoff-08-distant-cluster-never-imports-commit.md) | fixed | A distant cluster never imports `COMMIT` |
 | [kb01](bugs/kb01-claim-paid-twice.md) | fixed | Two old copies of the registry are trusted after 2 s |
+| [kb02](bugs/kb02-old-disk-trusted-after-timeout.md) | fixed | An old disk is trusted after a timeout |
 | [kb04](bugs/kb04-margin-passed-beside-stale-position.md) | fixed | An account with a stale position passes its maintenance margin to a colluder |
 | [kb06](bugs/kb06-accept-loss-drops-deposit.md) | fixed | An accepted loss never credits a confirmed deposit |
 | [kb07](bugs/kb07-resubmission-overtakes-cancel.md) | fixed | A resubmitted order executes after a later cancellation |
@@ -132,10 +146,40 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [kb26-revoked-certificate](bugs/kb26-revoked-certificate-accepted-until-restart.md) | fixed | A running process accepts a revoked certificate |
 | [kb28](bugs/kb28-many-addresses-take-all-connections.md) | fixed | Many anonymous addresses can take all connections of a public port |
 | [kb29](bugs/kb29-accounts-below-margin-after-gaps.md) | fixed | Accounts seemed to stay below their maintenance margin for minutes after price gaps |
+| [kb31](bugs/kb31-features-untested-under-faults.md) | fixed | Several features never ran under faults of real processes |
+| [lead-abort-without-mirror](bugs/lead-abort-without-mirror.md) | fixed | `upgrade abort` reports a failure while only the mirror is down |
+| [lead-accept-loss-drops-revoked-keys](bugs/lead-accept-loss-drops-revoked-keys.md) | fixed | `registry --accept-loss` forgets revoked keys |
+| [lead-archived-position-after-rollback](bugs/lead-archived-position-after-rollback.md) | fixed | A position of a replaced history releases new entries |
+| [lead-concurrent-close](bugs/lead-concurrent-close.md) | fixed | `close()` throws when two threads call it |
+| [lead-diff-ignores-damage](bugs/lead-diff-ignores-damage.md) | fixed | `diff` exits with 0 on damaged data |
 | [lead-early-epoch](bugs/lead-early-epoch-advances-handoff.md) | fixed | An early epoch for a lagging operator brings an announced handoff forward |
+| [lead-empty-witness-file](bugs/lead-empty-witness-file.md) | fixed | A first start on a full disk leaves an empty `witness-v1` |
 | [lead-engine-01](bugs/lead-engine-01-voided-orders-in-samples.md) | fixed | Mass-cancelled orders move the mark and the funding rate |
 | [lead-engine-02](bugs/lead-engine-02-other-leads.md) | fixed | Four suspicions about the engine |
+| [lead-full-follower-raises-critical-alarm](bugs/lead-full-follower-raises-critical-alarm.md) | fixed | A follower with a full log reports a false checkpoint |
+| [lead-idle-session-gets-no-cut-off](bugs/lead-idle-session-gets-no-cut-off.md) | fixed | An idle session with cancel-on-disconnect stays at a gateway that is cut off |
+| [lead-index-checkpoint-unverified-after-restart](bugs/lead-index-checkpoint-unverified-after-restart.md) | fixed | A restart skips the verification of an index checkpoint |
+| [lead-large-funding-confirmed-early](bugs/lead-large-funding-confirmed-early.md) | fixed | A large funding is confirmed before its deposits are stored |
+| [lead-late-login-output-misses-revocation](bugs/lead-late-login-output-misses-revocation.md) | fixed | A login that the previous leader accepted counts as checked by the new one |
+| [lead-leaderless-follower-drops-unarchived-log](bugs/lead-leaderless-follower-drops-unarchived-log.md) | fixed | A follower drops unarchived entries after 2 s without a leader |
+| [lead-manifest-request](bugs/lead-manifest-request-repeats-silent-peer.md) | fixed | A restoring operator asks a frozen peer twice |
+| [lead-new-operator-restarts-on-old-build](bugs/lead-new-operator-restarts-on-old-build.md) | fixed | `cluster up` restarts a new cluster's operator with the caller's build |
+| [lead-no-steps-to-move-balances](bugs/lead-no-steps-to-move-balances.md) | fixed | Two runbooks end in a step that has no commands |
+| [lead-outdated-bundle](bugs/lead-outdated-bundle.md) | fixed | An outdated bundle undoes a revocation, a restore or a rotation |
+| [lead-recovering-operator-raises-archive-alarm](bugs/lead-recovering-operator-raises-archive-alarm.md) | fixed | An operator without peers says that no archive has its entries |
+| [lead-reduced-window](bugs/lead-reduced-window-stops-sessions.md) | fixed | A session stops while 2^27 results are stored |
+| [lead-refused-receipt-ignored](bugs/lead-refused-receipt-ignored.md) | fixed | An operator ignores every refusal of its receipt |
+| [lead-restart-confirms-step](bugs/lead-restart-confirms-clock-step.md) | fixed | A rolling restart confirms a step of the clocks early |
+| [lead-restore-from-abandoned-history](bugs/lead-restore-from-abandoned-history.md) | fixed | `restore` accepts a source that the registry contradicts |
+| [lead-retire-before-archive-alarm](bugs/lead-retire-before-archive-alarm.md) | fixed | `upgrade retire` stops a cluster whose last entries no archive has |
+| [lead-scattered-ids](bugs/lead-scattered-account-ids.md) | fixed | Scattered account ids take memory that is not metered |
+| [lead-signature-encoding](bugs/lead-signature-encoding.md) | fixed | Binance's SDK gets -1022 for some client order ids |
 | [lead-snapshot-volume](bugs/lead-snapshot-volume-errors.md) | fixed | An unreadable snapshot file prevents a start, and a failed write hides a forged checkpoint |
+| [lead-stopped-clock](bugs/lead-stopped-clock-stays-in-median.md) | fixed | A stopped operator's wrong clock stays in the median |
+| [lead-ticker-spans-archive-gap](bugs/lead-ticker-spans-archive-gap.md) | fixed | The 24-hour ticker ignores a gap in the archive |
+| [lead-tier-order](bugs/lead-tier-order.md) | fixed | `admin set-market` rejects `--tier` options that are out of order |
+| [lead-unequal-fingerprints](bugs/lead-unequal-fingerprints.md) | fixed | Hosts compute different fingerprints during an upgrade, and after an aborted one |
+| [lead-unreported-logout](bugs/lead-unreported-logout.md) | fixed | `close()` can lose the account's orders without a notice |
 | [leads-clients](bugs/leads-clients.md) | fixed | The testers' leads in the SDK, the gateway and the web API's streams |
 | [ledger-01](bugs/ledger-01-archive-keeps-abandoned-history.md) | fixed | An archive that returns late after a restore serves the abandoned history |
 | [ledger-02](bugs/ledger-02-newest-first-read-skips-fee.md) | fixed | A newest-first ledger read skips a fee |
@@ -172,6 +216,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [new-history-05](bugs/new-history-05-damaged-index-without-alarm.md) | fixed | A damaged index file fails reads without an alarm |
 | [new-money-01](bugs/new-money-01-several-positions-cannot-close.md) | fixed | A solvent account with several positions cannot close any of them |
 | [new-money-02](bugs/new-money-02-book-read-waits-for-other-markets.md) | fixed | A book read waits for another market's mass cancel |
+| [new-money-03](bugs/new-money-03-basis-passes-collateral.md) | fixed | The collateral of a halted position leaves through the basis |
 | [new-money-04](bugs/new-money-04-one-gateway-upgrade-skips-archive.md) | fixed | With one gateway, `upgrade run` leaves the archives on the old release |
 | [new-money-05](bugs/new-money-05-halted-lot-blocks-every-close.md) | fixed | One lot in a halted market keeps an account under its margin from closing |
 | [new-ops-01](bugs/new-ops-01-certificate-of-the-lost-history.md) | fixed | `restore` copies a certificate of the lost history |
@@ -185,17 +230,21 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [new-ops-09](bugs/new-ops-09-archive-on-empty-volume.md) | fixed | The only archive starts once without its volume, and the history gets a hole |
 | [new-ops-10](bugs/new-ops-10-retire-after-an-early-restore.md) | fixed | The old cluster cannot be retired after a restore in the new cluster's first epoch |
 | [new-ops-11](bugs/new-ops-11-archive-gap-after-restore-from-a-standby.md) | fixed | A lagging archive gets a gap after a restore from a standby |
+| [new-ops-12](bugs/new-ops-12-earlier-release-posts-lost-certificate.md) | fixed | An operator of an earlier release posts a certificate of the lost history |
 | [new-record-01](bugs/new-record-01-recovery-with-long-round-trip.md) | fixed | Recovery never ends while a round trip exceeds the election timeout |
 | [new-record-02](bugs/new-record-02-stalled-disk-blocks-rejoin.md) | fixed | A stalled or full disk keeps a restarted operator from voting |
 | [new-record-03](bugs/new-record-03-snapshot-download-discards-slow-replies.md) | fixed | A snapshot download discards replies that take over 100 ms |
 | [new-record-04](bugs/new-record-04-stalled-follower-blocks-handover.md) | fixed | A follower with a stalled disk stays the chosen successor |
 | [new-record-05](bugs/new-record-05-blocked-leader-keeps-leading.md) | fixed | A leader that a stalled disk keeps from committing goes on leading |
+| [new-registry-01](bugs/new-registry-01-changes-without-receipt.md) | fixed | A rollback of both copies goes undetected if no receipt covers the lost changes |
 | [new-registry-02](bugs/new-registry-02-backup-before-upgrade.md) | fixed | No withdrawal is paid after an accepted loss of a completed upgrade |
 | [new-registry-03](bugs/new-registry-03-only-archive-never-counts.md) | fixed | After a damaged block and a restart, the only archive no longer counts |
 | [new-registry-04](bugs/new-registry-04-no-cluster-receipt-after-upgrade.md) | fixed | After an upgrade the operators hold no cluster receipt |
 | [new-registry-05](bugs/new-registry-05-runbook-waits-for-deposit-number.md) | fixed | The runbook for lost entries waits for a number that never comes |
 | [new-registry-06](bugs/new-registry-06-accept-loss-mints-redeposit.md) | fixed | Accepting a loss creates money for a claim or funding that was deposited |
+| [new-registry-07](bugs/new-registry-07-new-cluster-counts-incomplete-archive.md) | fixed | After an upgrade the new cluster counts an incomplete archive |
 | [new-registry-08](bugs/new-registry-08-repair-forgotten-at-restart.md) | fixed | A second restart keeps an archive from repairing a damaged block |
+| [new-registry-09](bugs/new-registry-09-old-deposits-not-debited.md) | fixed | An accepted loss does not debit wallets for deposits whose receipts are gone |
 | [new-sdk-01](bugs/new-sdk-01-old-resume-causes-gap-for-others.md) | fixed | A resume that is too old causes a gap for other resumes |
 | [new-sdk-02](bugs/new-sdk-02-watched-book-outlives-unsubscribe.md) | fixed | WatchBook reports the book from before an unsubscribe |
 | [new-sdk-03](bugs/new-sdk-03-snapshot-of-latest-depth-subscription-dropped.md) | fixed | The SDK drops the snapshot of the latest subscribeDepth call |
@@ -248,3 +297,31 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [review-07](bugs/review-07-pinned-key-ignored.md) | fixed | Anonymous clients ignore the registry's pinned key |
 | [review-08](bugs/review-08-joining-archive-runs-out-of-heap.md) | fixed | An archive that joins millions of accounts runs out of heap |
 | [review-09](bugs/review-09-smaller-archive-faults.md) | fixed | Four smaller faults in the archive |
+| [stall-feed-check-skipped](bugs/stall-feed-check-skipped.md) | fixed | One gap in the feed ends the bench's comparison of all markets |
+| [third-archive-01](bugs/third-archive-01-archive-skips-kept-entries.md) | fixed | An archive with a hole also skips the entries that operators keep for it, and never counts |
+| [third-archive-02](bugs/third-archive-02-replaced-archive-stays-listed.md) | fixed | A replaced archive stays listed as complete, so one damaged block of the other stops trading |
+| [third-archive-03](bugs/third-archive-03-archive-with-later-hole-counts.md) | fixed | If the best archive has a hole, a worse one can count for good |
+| [third-client-01](bugs/third-client-01-busy-thread-starves-account-events.md) | fixed | Account events fall behind if the SDK's thread has other work |
+| [third-client-02](bugs/third-client-02-migration-liquidates-between-settlements.md) | fixed | The move to a new exchange liquidates hedged accounts |
+| [third-engine-01](bugs/third-engine-01-liquidation-overtakes-waiting-stop.md) | fixed | A due stop waits for an unrelated stale market, and its account is liquidated |
+| [third-engine-03](bugs/third-engine-03-late-disconnect-cancels-long-after-login.md) | fixed | A late disconnect cancels a connected client's orders 30 s after its login |
+| [third-gateway-01](bugs/third-gateway-01-slow-disk-starts-no-grace.md) | fixed | A gateway whose syncs take about 1 s answers nobody, looks healthy, and starts no grace period |
+| [third-gateway-02](bugs/third-gateway-02-slow-disk-silences-feeds.md) | fixed | With a slow gateway disk, feeds stop without a notice |
+| [third-gateway-03](bugs/third-gateway-03-disk-stall-splits-outage.md) | fixed | The first 800 ms of a gateway's disk stall count as service |
+| [third-gateway-04](bugs/third-gateway-04-running-gateway-counts-as-stopped.md) | fixed | A disk stall or a one-way cut of 2.2 s cancels the orders of connected makers |
+| [third-money-01](bugs/third-money-01-ccxt-reports-unfilled-stop-as-filled.md) | fixed | CCXT reports a stop that traded nothing as filled |
+| [third-money-02](bugs/third-money-02-ccxt-misses-forced-fills.md) | fixed | CCXT's `watchMyTrades` and `watchMyLiquidations` omit forced fills |
+| [third-money-03](bugs/third-money-03-ccxt-fee-and-margin-figures.md) | fixed | CCXT shows a wrong fee of an order and a wrong initial margin |
+| [third-money-04](bugs/third-money-04-ticker-last-quantity.md) | fixed | The ticker's `lastQty` is 0 after a restart |
+| [third-money-05](bugs/third-money-05-two-archives-each-get-a-hole.md) | fixed | One outage of each of two archives leaves no complete history |
+| [third-record-01](bugs/third-record-01-delayed-gateway-shortens-grace.md) | fixed | A gateway that gets the operators' messages late takes away the grace period |
+| [third-record-02](bugs/third-record-02-one-way-cut-starts-no-grace.md) | fixed | An outage of gateways that send but receive nothing starts no grace period |
+| [third-record-03](bugs/third-record-03-handoff-to-wrong-clocks.md) | fixed | A handoff to a cluster with wrong clocks cancels orders |
+| [third-record-04](bugs/third-record-04-one-second-step.md) | fixed | A brief clock step of exactly 1 s fires a dead-man switch early |
+| [third-registry-01](bugs/third-registry-01-burst-blocks-receipts.md) | fixed | A burst of transfers blocks the operators' receipts |
+| [third-registry-02](bugs/third-registry-02-refused-transfers-raise-no-alarm.md) | fixed | The registry refuses every transfer, and raises no alarm |
+| [third-tools-01](bugs/third-tools-01-retired-units-start-at-boot.md) | fixed | After two upgrades on the same hosts, a reboot starts retired operators on the ports of the active ones |
+| [third-tools-02](bugs/third-tools-02-retired-operator-holds-ports.md) | fixed | `cluster up` on a host restarts a retired operator, and the next cluster elects no leader |
+| [third-tools-03](bugs/third-tools-03-abandoned-upgrade-blocks-key-change.md) | fixed | After an abandoned upgrade, hosts refuse a new key's fingerprint, and `doctor` fails |
+| [third-tools-04](bugs/third-tools-04-false-restart.md) | fixed | `cluster restart-gateways` and `cluster down` report a server that they did not touch |
+| [third-tools-05](bugs/third-tools-05-bundle-not-repeatable.md) | fixed | `lucerna bundle` cannot be repeated |
