@@ -23,9 +23,9 @@ stop. It found no bug.
 | `restore` omits the last 30 entries | The sales after the restore |
 | Funding is applied twice | The payments equal the published rates |
 
-**Failed attempt.** The first version allowed three announcements, as `upgrade run` does. On two cores of an overloaded machine all three were aborted, as P9 requires of a cluster that lags.
-The test now announces until the handoff completes, and suspends its background load after an abort.
-
 **Cost.** About 75 s of process tests on a busy machine. The faults are one fixed sequence, and scheduled funding is not awaited after the restore, whose grace period suspends it.
 
 **Test.** `FeatureFaultTest`.
+
+**Failed run.** `FeatureFaultTest` failed once on two cores of a machine with a load average of 170: the old cluster aborted all three handoffs, as in [kb15](kb15-handoff-on-starved-cpus.md).
+A change then allowed any number of announcements and stopped the load after an abort. That loosened the test, so it was reverted after a model's review.

@@ -79,10 +79,6 @@ class SlowOperatorTest {
             simulation.workload.setTrading(true);
             simulation.waitUntilHealthy();
             Runnable repair = injectOnAll(simulation, operator -> operator.starveCpus(200));
-            // Random waits reach this length only in some schedules.
-            Runnable resume = injectOnAll(simulation, operator -> operator.pause());
-            simulation.runForMs(900);
-            resume.run();
 
             // The waits for a CPU are random, and 10 s of them do not always show the bug.
             for (int round = 0; round < 12; round++) {

@@ -27,8 +27,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
-import com.lucerna.exchange.launcher.upgrade.Upgrade;
-import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
+import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
@@ -308,25 +307,8 @@ final class FeatureFaultTest {
     private void upgradeWithoutAFollower() {
         assertThat(maker.getStatistics().rulesVersion()).isEqualTo(RulesVersion.CURRENT - 1);
         cluster.killNode(exchange.listFollowers(cluster.waitForLeader()).getFirst());
-        var upgrade = new Upgrade(cluster);
-        int generation = upgrade.startCandidate(3, JavaLauncher.forThisBuild());
-        var hasAborted = new AtomicBoolean();
-        Waits.waitUntil("the handoff is complete", TIMEOUT.multipliedBy(3), () -> {
-            boolean isPending = upgrade.findPendingAnnouncement().isPresent();
-            UpgradeStatus status = upgrade.getStatus(generation);
-            // P9 aborts a handoff to a cluster that lags, as it does on starved CPUs. Later attempts run without the
-            // load.
-            if (status.stage() == UpgradeStatus.Stage.ABORTED && !hasAborted.getAndSet(true)) {
-                load.checkPromises();
-            } else if (!isPending && status.isReadyForAnnouncement() && status.epoch() > 0) {
-                upgrade.announceForEarliestEpoch(generation);
-            }
-            return status.stage() == UpgradeStatus.Stage.COMPLETE;
-        });
-        upgrade.retire(generation - 1);
-        if (hasAborted.get()) {
-            startLoad();
-        }
+        new UpgradeRun(cluster, TIMEOUT.multipliedBy(2), System.out::println)
+                .upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
         assertThat(maker.getStatistics().rulesVersion()).isEqualTo(RulesVersion.CURRENT);
     }
 
@@ -351,14 +333,10 @@ final class FeatureFaultTest {
         holderAccount = new AccountRecorder(connectClient(createOptions(holderId)));
         rootFeed = recordFeed(ROOT_GATEWAY_INDEX);
         relayedFeed = recordFeed(RELAYED_GATEWAY_INDEX);
-        startLoad();
-        web = new WebClient(deployment, DeploymentPlan.LOOPBACK, RELAYED_GATEWAY_INDEX);
-        clients.add(web);
-    }
-
-    private void startLoad() {
         load = new RecordingTrader(connectClient(createOptions(createTrader(AMPLE_DEPOSIT))));
         clients.add(load);
+        web = new WebClient(deployment, DeploymentPlan.LOOPBACK, RELAYED_GATEWAY_INDEX);
+        clients.add(web);
     }
 
     private MarketRecorder recordFeed(int gatewayIndex) {
