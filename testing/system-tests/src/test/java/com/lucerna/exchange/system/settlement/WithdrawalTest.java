@@ -114,6 +114,16 @@ class WithdrawalTest {
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
         trading.cluster.listOperators().forEach(trading.cluster::killNode);
+        Waits.waitUntil(
+                "the registry reports the lost majority",
+                TestExchange.TIMEOUT,
+                () -> trading.cluster
+                        .getStatusClient()
+                        .readStatus(Node.REGISTRY)
+                        .filter(status -> status.path("alarms").toString().contains("store no receipts"))
+                        .isPresent());
+        assertThat(trading.runCommand("claim", "--account", accountId).expectExitCode(5))
+                .contains("changed nothing", "needs a majority of the operators");
         trading.runCommand("registry", "--confirm-journal").expectSuccess();
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
