@@ -34,6 +34,8 @@ Rejected:
 ## Checks
 
 `ArchivePinModelTest` runs the real pins of three operators and two modelled archives through restarts, emptied disks, empty mount points, holes, declarations and handoffs, and checks
-both parts. The build runs 1,500 seeds. Of 20,000, one is flagged: after a declaration an archive counted on an empty mount point, and then lost that data itself.
-Five faults planted in the first version of the pin each failed from 2 to 625 of the 1,500. The model has no Raft, so `ArchiveOutageTest` and `ArchiveReportTest` cover the snapshots,
-the leaders and the messages.
+both parts. The build runs 1,500 seeds, and 20,000 passed. Of the 1,500, these faults in the pin failed: any archive counts at first 2, no check of holes 784, no check of the start 3,
+the peer always wins 115, the peer never wins 158, and any old hole is excused 347. The model has no Raft, so `ArchiveOutageTest` and `ArchiveReportTest` cover the snapshots, the leaders and the messages.
+
+The model excludes no fault, but has two outcomes that the manual names. An archive may count after losing entries that it had stored, as when it has run on an empty mount point that
+got every entry. If every disk that held an unarchived entry is emptied in turn, the operators wait until a declaration. An earlier version avoided those two faults instead, which an independent model reviewer rejected.

@@ -22,3 +22,6 @@ named the gap, and the operators went on counting the archive, also with a longe
 **The manual's three losses of history** (X26) are gone. Operators prune nothing that no archive has, and every release runs all earlier rules, so neither a skipped release nor the loss of
 `index-checkpoints/` loses history ([kb10](bugs/kb10-history-lost-in-long-archive-outage.md)). A hole now takes the administrator's declaration, damage, or a second archive that was down, and is reported as a gap.
 A clock that is ahead deletes no file, because the log time must have expired too. It can delete index rows, which reads report as a gap, and a rebuild restores them.
+
+**No checkpoint or alarm follows the replay of a peer's entries** ([core-09](bugs/core-09-missing-oldest-segment.md)). An independent model tester read this in the code, and it was not reproduced. The operator stores
+none of those entries, so until the next scheduled checkpoint a restart repeats the replay and needs that peer again. The start logs an error if it has an earlier snapshot, and a missing state raises its alarm after 5 s.

@@ -37,6 +37,9 @@ final class ArchivePinModel {
         @Nullable
         BitSet mountPoint;
 
+        /** What it has held while it counted. The loss of such entries is damage, after which it may count as before. */
+        final BitSet formerEntries = new BitSet();
+
         final int id;
         boolean isRunning = true;
 
@@ -68,7 +71,7 @@ final class ArchivePinModel {
     private final boolean allowsDeclarations;
     private final List<Archive> archives = List.of(new Archive(0), new Archive(1));
 
-    /** The entries that have been in an archive which starts early enough, and lacks only entries that are given up unless each has a hole. */
+    /** The entries that have been in an archive which starts early enough, and lacks only entries that are given up or that it once held, unless each has a hole. */
     private final BitSet countedEntries = new BitSet();
 
     private List<Operator> operators = createOperators();
@@ -130,12 +133,8 @@ final class ArchivePinModel {
                 archive.mountPoint = null;
             }
             case 9 -> {
-                // With the first entry, it would be a complete archive that loses its data at the next start.
-                if (Stream.concat(operators.stream(), retiredOperators.stream())
-                        .allMatch(each -> each.basePosition > 0)) {
-                    archive.isRunning = true;
-                    archive.mountPoint = new BitSet();
-                }
+                archive.isRunning = true;
+                archive.mountPoint = new BitSet();
             }
             case 10 -> {
                 retiredOperators.removeIf(
@@ -146,13 +145,9 @@ final class ArchivePinModel {
         }
     }
 
-    /** A majority of disks is never lost, so the other operators have recovered since their own losses, and one has this one's entries. */
+    /** A majority of disks is never lost, so the other operators have recovered since their own losses. */
     private void emptyDisk(Operator operator) {
-        int archivedPosition = countedEntries.nextClearBit(1) - 1;
-        if (operators.stream().allMatch(each -> each.savedCoverage != null)
-                && operators.stream()
-                        .anyMatch(each -> !each.equals(operator)
-                                && each.basePosition <= Math.max(operator.basePosition, archivedPosition))) {
+        if (operators.stream().allMatch(each -> each.savedCoverage != null)) {
             if (allowsDeclarations) {
                 // A declaration that is lost with the only disk that has it must be repeated.
                 operators.forEach(this::startOperator);
@@ -254,10 +249,13 @@ final class ArchivePinModel {
 
     private void recordCountedEntries(Archive archive) {
         ArchivePin.Report report = archive.createReport();
+        var entries = (BitSet) archive.getEntries().clone();
+        entries.or(archive.formerEntries);
         if (report.firstPosition() <= allowedFirstPosition
-                && (report.continuousPosition() <= declaredPosition + 1
+                && (entries.nextClearBit(declaredPosition + 1) > report.position()
                         || archives.stream().allMatch(Archive::hasHole))) {
             countedEntries.or(archive.getEntries());
+            archive.formerEntries.or(archive.getEntries());
         }
     }
 
@@ -301,7 +299,7 @@ final class ArchivePinModel {
 
     /**
      * Starts all operators, and one archive with the entries that have been in any that counted. Only one operator hears it.
-     * It gets the rest from the operators, or from a copy if that may be given up. It must count without a further declaration.
+     * It gets the rest from the other archive and the operators, and keeps the holes that were given up. It must count without a further declaration.
      */
     void assertPrunesAfterRepair() {
         operators.forEach(this::startOperator);
@@ -309,7 +307,14 @@ final class ArchivePinModel {
         complete.isRunning = true;
         complete.mountPoint = null;
         complete.volume.or(countedEntries);
-        complete.volume.set(allowsDeclarations ? 1 : findHeldPosition() + 1, lastPosition + 1);
+        complete.volume.or(archives.getLast().volume);
+        complete.volume.set(findHeldPosition() + 1, lastPosition + 1);
+        int missingPosition = complete.volume.nextClearBit(declaredPosition + 1);
+        if (missingPosition <= lastPosition) {
+            // Every disk that held this entry was emptied in turn, so only a declaration ends the wait.
+            sampleState(operators.getFirst(), operators.getFirst().pin);
+            operators.getFirst().pin.declareArchivesLost();
+        }
         int repairPosition = lastPosition;
         List<Integer> basePositions = new ArrayList<>();
         for (int step = 0; step < 3 * EPOCH_LENGTH; step++) {
