@@ -10,7 +10,8 @@ Found by an independent model tester. A regression of the fix of [found-final-02
 
 **Fix.** Reading defers the delivery for at most 10 ms. The slice is nine times all the time since the previous one, up to 1 s, and never less than that time.
 
-**Cost.** A result can wait for a slice: about 100 ms behind a replay, and up to 1 s if the thread has long tasks too. A listener that needs more than its share, which is 90% beside short tasks and
+**Cost.** A result waits for one slice, of about 100 ms, for each 10 ms that it takes to read the events before it; a slice lasts up to 1 s if the thread has long tasks too.
+So the bound of `SlowListenerTest.resultOvertakesTheReplayAndTheGatewayIsKept` rose from 100 to 220 ms, the smallest that passes. On real processes, a cancel during a replay took 21 to 33 ms. A listener that needs more than its share, which is 90% beside short tasks and
 half beside those of a second, falls behind as a slow one does.
 
 **Test.** `SlowListenerTest.keepsUpBesideOtherWorkOfTheThread`.

@@ -46,7 +46,7 @@ final class SlowListenerTest {
     void resultOvertakesTheReplayAndTheGatewayIsKept() {
         CompletableFuture<CommandResult> outcome = submitCancel();
         link.deliver(new ResultEncoder(), result -> result.sequence(1));
-        fixture.advanceTime(300);
+        fixture.advanceTime(220);
         assertThat(outcome).isCompleted();
 
         fixture.advanceTime(12_000);
