@@ -88,8 +88,8 @@ public final class ArchivePin {
 
     private String rejectionReason = "";
 
-    /** The archives that have counted since the last release of an epoch. */
-    private long activeIdMask;
+    /** The archives that have counted since the last release of an epoch. After a start, any may have. */
+    private long activeIdMask = -1;
 
     private long recordedBaseIndex;
     private long releasedIndex;

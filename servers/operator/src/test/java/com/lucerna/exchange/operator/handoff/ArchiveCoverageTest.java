@@ -105,6 +105,17 @@ class ArchiveCoverageTest {
     }
 
     @Test
+    void restartDoesNotForgetAStoppedCompleteArchive() {
+        pin.setCoverage(new ArchivePin.Coverage(new CompleteArchives(1, 1, 0b11), 31));
+        pin.sampleState(4, 35, 0, 35, 0);
+        pin.recordReport(createReport(38, 1, 1));
+
+        pin.recordReport(createReport(100, 1, 12));
+
+        assertThat(pin.isUnarchived(39)).isTrue();
+    }
+
+    @Test
     void archiveWithAnEarlierHoleDisplacesOneWithALaterHole() {
         pin.declareArchivesLost();
         pin.recordReport(createSecondReport(600, 512));
