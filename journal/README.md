@@ -29,6 +29,8 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [review-02-false-claim-after-recovery](bugs/review-02-false-claim-after-recovery.md) | open | A gateway's false report of the announced generation retires an operator |
 | [stall-five-operators](bugs/stall-five-operators.md) | open | With five operators, one load thread fell 40 to 49 s behind |
 | [stall-reconnect-storm](bugs/stall-reconnect-storm.md) | open | Refusals and a late answer when most clients reconnect at once |
+| [third-archive-01](bugs/third-archive-01-archive-skips-kept-entries.md) | open | An archive with a hole also skips the entries that operators keep for it, and never counts |
+| [third-final-01](bugs/third-final-01-rolling-restart-confirms-step.md) | open | A rolling restart confirms a clock step at once if the peers' clocks disagree |
 | [x6-silent-gateway](bugs/x6-silent-gateway.md) | open | Cancel-on-disconnect fires up to 5 s late after a gateway's death |
 | [new-history-03](bugs/new-history-03-ccxt-pagination-and-fees.md) | no bug | CCXT's paginated `fetchLedger` is short, and `fetchTradingFees` throws |
 | [clients-01](bugs/clients-01-subscribe-corrupts-watched-book.md) | fixed | Subscribe beside watchBook loses events |
@@ -298,17 +300,20 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [review-08](bugs/review-08-joining-archive-runs-out-of-heap.md) | fixed | An archive that joins millions of accounts runs out of heap |
 | [review-09](bugs/review-09-smaller-archive-faults.md) | fixed | Four smaller faults in the archive |
 | [stall-feed-check-skipped](bugs/stall-feed-check-skipped.md) | fixed | One gap in the feed ends the bench's comparison of all markets |
-| [third-archive-01](bugs/third-archive-01-archive-skips-kept-entries.md) | fixed | An archive with a hole also skips the entries that operators keep for it, and never counts |
 | [third-archive-02](bugs/third-archive-02-replaced-archive-stays-listed.md) | fixed | A replaced archive stays listed as complete, so one damaged block of the other stops trading |
 | [third-archive-03](bugs/third-archive-03-archive-with-later-hole-counts.md) | fixed | If the best archive has a hole, a worse one can count for good |
 | [third-client-01](bugs/third-client-01-busy-thread-starves-account-events.md) | fixed | Account events fall behind if the SDK's thread has other work |
 | [third-client-02](bugs/third-client-02-migration-liquidates-between-settlements.md) | fixed | The move to a new exchange liquidates hedged accounts |
 | [third-engine-01](bugs/third-engine-01-liquidation-overtakes-waiting-stop.md) | fixed | A due stop waits for an unrelated stale market, and its account is liquidated |
+| [third-engine-02](bugs/third-engine-02-ready-during-a-clock-step.md) | fixed | Green is ready while its wrong clocks count as an unconfirmed step |
 | [third-engine-03](bugs/third-engine-03-late-disconnect-cancels-long-after-login.md) | fixed | A late disconnect cancels a connected client's orders 30 s after its login |
+| [third-engine-04](bugs/third-engine-04-restart-adopts-minority-clock.md) | fixed | With five operators, a restart makes two slow clocks the majority |
 | [third-gateway-01](bugs/third-gateway-01-slow-disk-starts-no-grace.md) | fixed | A gateway whose syncs take about 1 s answers nobody, looks healthy, and starts no grace period |
 | [third-gateway-02](bugs/third-gateway-02-slow-disk-silences-feeds.md) | fixed | With a slow gateway disk, feeds stop without a notice |
 | [third-gateway-03](bugs/third-gateway-03-disk-stall-splits-outage.md) | fixed | The first 800 ms of a gateway's disk stall count as service |
 | [third-gateway-04](bugs/third-gateway-04-running-gateway-counts-as-stopped.md) | fixed | A disk stall or a one-way cut of 2.2 s cancels the orders of connected makers |
+| [third-late-01](bugs/third-late-01-restart-forgets-stopped-archive.md) | fixed | After a restart, the operators forget a stopped complete archive |
+| [third-late-02](bugs/third-late-02-haircut-between-settlements.md) | fixed | The runbook for a new exchange exports a balance less a needless haircut |
 | [third-money-01](bugs/third-money-01-ccxt-reports-unfilled-stop-as-filled.md) | fixed | CCXT reports a stop that traded nothing as filled |
 | [third-money-02](bugs/third-money-02-ccxt-misses-forced-fills.md) | fixed | CCXT's `watchMyTrades` and `watchMyLiquidations` omit forced fills |
 | [third-money-03](bugs/third-money-03-ccxt-fee-and-margin-figures.md) | fixed | CCXT shows a wrong fee of an order and a wrong initial margin |

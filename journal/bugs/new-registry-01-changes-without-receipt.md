@@ -33,6 +33,8 @@ beside the registry's keys was rejected, because it returns with an old disk ima
 after a change, with up to 40 small synced writes a second on the log's disk. On 32 cores at a load average of 180, fundings in sequence took a median of 176 ms, and 229 ms after an idle period.
 An idle machine and the effect on order latency were not measured.
 
+**Other reproductions.** Those of ledger-04 and ledger-07 to ledger-10 fund a wallet while no operator runs, so they now stop at their set-up, and need `registry --confirm-journal` there.
+
 **Test.** `ReceiptQuorumTest`, `JournalConfirmationTest.paysNoClaimAgainThatNoReceiptCovers` and `DepositRecoveryTest.presentsNoReceiptThatItCouldNotStore`.
 
 The tester's script ignores the answer to its first claim, which is now an unknown outcome, and so still reports the only confirmed payment as a second one. In an adapted

@@ -71,11 +71,12 @@ final class MedianClock {
         }
     }
 
-    /** Returns the lower median if a majority of all operators agrees with it, so that the unknown clocks cannot move it. */
+    /** Returns the lower median if no unknown clock can move it: all are known, or a majority of all operators agrees with it. */
     OptionalLong findMajorityTimeMs(long monotonicMs) {
         int majorityCount = minOffsetsMs.length / 2 + 1;
         for (int index = 0; index + majorityCount <= knownCount; index++) {
-            if (sortedMinOffsetsMs[index + majorityCount - 1] - sortedMinOffsetsMs[index] <= 2 * TOLERANCE_MS) {
+            if (knownCount == minOffsetsMs.length
+                    || sortedMinOffsetsMs[index + majorityCount - 1] - sortedMinOffsetsMs[index] <= 2 * TOLERANCE_MS) {
                 return OptionalLong.of(monotonicMs + sortedMinOffsetsMs[(knownCount - 1) / 2]);
             }
         }

@@ -2,10 +2,12 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogClockTest {
     private static final long TRUE_TIME_MS = 1_800_000_000_000L;
@@ -230,6 +232,28 @@ class LogClockTest {
             clock.recordPeerTime(peerId, TRUE_TIME_MS + (peerId <= 2 ? firstPeersError : ownError), 0, 0);
         }
         assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + ownError);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void startDuringAStepConfirmsNothingAlthoughThePeersDisagree(int operatorCount) {
+        assertStartDuringAStepConfirmsNothing(operatorCount, operatorCount - 1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "third-final-01", message = "the confirmed time after a start during a step")
+    void startDuringAStepConfirmsNothingAlthoughOnePeerIsDownAndTheOthersDisagree() {
+        assertStartDuringAStepConfirmsNothing(5, 3);
+    }
+
+    private static void assertStartDuringAStepConfirmsNothing(int operatorCount, int peerCount) {
+        var starting = new LogClock(0, operatorCount, () -> TRUE_TIME_MS + 36_000_000, () -> 0);
+        for (int peerId = 1; peerId <= peerCount; peerId++) {
+            starting.recordPeerTime(peerId, TRUE_TIME_MS - 2_000L * (peerId - 1), 36_000_000, 0);
+        }
+        assertThat(starting.getConfirmedTimeMs())
+                .as("the confirmed time after a start during a step")
+                .isBetween(TRUE_TIME_MS - 2_000L * peerCount, TRUE_TIME_MS);
     }
 
     /** Both clocks are truncated to milliseconds, so a step measures 1 ms less at some times. */

@@ -1,0 +1,15 @@
+# third-late-02: the runbook for a new exchange exports a balance less a needless haircut
+
+State: fixed.
+
+**Found by** an independent model tester, on real processes.
+
+**Symptom.** A solvent, hedged account was 180 short after the first of two settlements. Its counterparty got a haircut of 180, which the insurance fund kept.
+
+**Cause.** The markets settle one by one, and a halt does not stop the collection of a shortfall.
+
+**Fix.** The runbook says to add such haircuts back. The statement has their rows. In the tester's run that gives the right 1,390.
+
+**Cost.** One more correction by hand.
+
+**Test.** None: only the manual's text changed.
