@@ -33,7 +33,7 @@ beside the registry's keys was rejected, because it returns with an old disk ima
 after a change, with up to 40 small synced writes a second on the log's disk. On 32 cores at a load average of 180, fundings in sequence took a median of 176 ms, and 229 ms after an idle period.
 An idle machine and the effect on order latency were not measured.
 
-**Other reproductions.** Those of ledger-04 and ledger-07 to ledger-10 fund a wallet while no operator runs, so they now stop at their set-up, and need `registry --confirm-journal` there.
+**Other reproductions.** [Seven](../reproductions.md) need a transfer to be confirmed without a majority, so they now stop at their set-up.
 
 **Test.** `ReceiptQuorumTest`, `JournalConfirmationTest.paysNoClaimAgainThatNoReceiptCovers` and `DepositRecoveryTest.presentsNoReceiptThatItCouldNotStore`.
 
