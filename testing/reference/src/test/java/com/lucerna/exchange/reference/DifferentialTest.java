@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
@@ -20,11 +21,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the engines on seeded random histories. The system properties {@code firstSeed} and {@code seedCount} select
- * other seeds. Each seed also runs with {@link RandomHistory#EXTENDED_SEED_OFFSET} added.
+ * other seeds. Each seed also runs with {@link RandomHistory#EXTENDED_SEED_OFFSET} added, and starts under each rules version.
  */
 final class DifferentialTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
@@ -32,12 +34,13 @@ final class DifferentialTest {
     private static final int BATCH_COUNT = 400;
     private static final int REPORTED_FAILURE_COUNT = 5;
 
-    @Test
-    void productionMatchesReferenceAndRestoredTwin() {
+    @ParameterizedTest
+    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3, RulesVersion.CURRENT})
+    void productionMatchesReferenceAndRestoredTwin(int rulesVersion) {
         List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .flatMap(seed -> LongStream.of(seed, seed + RandomHistory.EXTENDED_SEED_OFFSET))
                 .parallel()
-                .mapToObj(DifferentialTest::findFailure)
+                .mapToObj(seed -> findFailure(seed, rulesVersion))
                 .flatMap(Optional::stream)
                 .toList();
         if (!failures.isEmpty()) {
@@ -49,14 +52,15 @@ final class DifferentialTest {
     }
 
     /** Guards the generator: the comparison proves nothing about outcomes that no history reaches. */
-    @Test
-    void historiesReachEveryOutcome() {
+    @ParameterizedTest
+    @ValueSource(ints = {RulesVersion.V3, RulesVersion.CURRENT})
+    void historiesReachEveryOutcome(int rulesVersion) {
         Set<Object> coverage = ConcurrentHashMap.newKeySet();
-        LongStream.rangeClosed(1, 60)
-                .parallel()
-                .forEach(seed -> new RandomHistory(
-                                seed, new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER), coverage)
-                        .runBatches(BATCH_COUNT));
+        LongStream.rangeClosed(1, 60).parallel().forEach(seed -> {
+            var reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+            reference.setRulesVersion(rulesVersion);
+            new RandomHistory(seed, reference, coverage).runBatches(BATCH_COUNT, rulesVersion);
+        });
 
         List<Object> expected = Stream.<Enum<?>[]>of(
                         ResultCode.values(),
@@ -73,13 +77,16 @@ final class DifferentialTest {
         assertThat(coverage).containsAll(expected);
     }
 
-    private static Optional<AssertionError> findFailure(long seed) {
+    private static Optional<AssertionError> findFailure(long seed, int rulesVersion) {
         try (var executor = new ComparingExecutor(/* restoreIntervalBatches= */ 5 + (int) (seed % 40))) {
-            new RandomHistory(seed, new StreamAuditor(executor), new HashSet<>()).runBatches(BATCH_COUNT);
+            var auditor = new StreamAuditor(executor);
+            auditor.setRulesVersion(rulesVersion);
+            new RandomHistory(seed, auditor, new HashSet<>()).runBatches(BATCH_COUNT, rulesVersion);
             executor.compareFrozenState();
             return Optional.empty();
         } catch (AssertionError | RuntimeException failure) {
-            return Optional.of(new AssertionError("seed=" + seed + " failed", failure));
+            return Optional.of(
+                    new AssertionError("seed=" + seed + " rulesVersion=" + rulesVersion + " failed", failure));
         }
     }
 }

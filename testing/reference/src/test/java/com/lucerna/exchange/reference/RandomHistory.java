@@ -105,6 +105,13 @@ final class RandomHistory {
     }
 
     void runBatches(int batchCount) {
+        runBatches(batchCount, RulesVersion.CURRENT);
+    }
+
+    /** Starts under the executor's rules version. A change of the version draws one up to {@code maxRulesVersion}. */
+    void runBatches(int batchCount, int maxRulesVersion) {
+        List<Integer> rulesVersions =
+                IntStream.rangeClosed(RulesVersion.V2, maxRulesVersion).boxed().toList();
         setUpExchange();
         for (int index = 0; index < batchCount; index++) {
             timeMs += draws.drawChance(0.9)
@@ -119,7 +126,7 @@ final class RandomHistory {
             executeBatch(draws.corruptBytes(EncodedMessage.joinList(inputs)));
             runRandomQuery();
             if (draws.drawChance(versionChangeProbability)) {
-                executor.setRulesVersion(draws.pickOne(RulesVersion.V2, RulesVersion.V3, RulesVersion.CURRENT));
+                executor.setRulesVersion(draws.pickElement(rulesVersions));
             }
         }
         for (int count = 0; executor.hasPendingWork(); count++) {
