@@ -183,3 +183,18 @@ Three checks went beyond reading:
   same output hash and next deadline after each batch, and the same snapshot hash at every 50th, where it was also restored.
 - No test restored many accounts' orders on several threads. `ConcurrentRestoreTest` does, and fails without the lock on the conditions.
 - Simulator seeds 210,000 to 211,499 passed with the repaired `ExecutionHistory`.
+
+## The reference model under rules version 4
+
+An independent model reviewer, which wrote none of them, read the changes since 4cf8e2c of `OrderEntry`, `Sessions` and `Pricing`, and compared
+them with the trading rules. The repair is its own.
+
+| Change | Verdict |
+| --- | --- |
+| `OrderEntry`: kept rejections, memory pressure, reserved levels, check 17, the two matching commands, withheld orders | They follow the rules. Each tests for version 4, or needs an input or a step that only version 4 has |
+| `Sessions`: timed disconnects and shard losses, superseded connections, skipped commands | They follow the rules. Earlier versions keep the window of 32 and the whole grace period |
+| `Pricing`: holds before a change, `capPpm`, samples of orders that can trade | They follow the rules. A hold now begins before its move is recorded in every version, which changes nothing before version 4 |
+| `ComparingExecutor`, `StreamAuditor`, `CommandGenerator` | Unchanged, so the comparison is as strict |
+| `DifferentialTest` | **Weaker** for the released rules, and repaired. Every history had started under version 3, and two thirds stayed there. They all started under version 4, so version 3 had an expected quarter of its earlier batches, and no check of the outcomes reached. Each seed now starts under each version, and the outcomes are checked under 3 and 4. It found no difference |
+
+`RandomHistory` draws neither matching command; `MatchingCommandScenarioTest` compares the engines on those.
