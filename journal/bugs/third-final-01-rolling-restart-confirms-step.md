@@ -1,6 +1,6 @@
 # third-final-01: a rolling restart confirms a clock step at once if the peers' clocks disagree
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester, on real processes. The fix of [third-engine-04](third-engine-04-restart-adopts-minority-clock.md) caused it, and was never released.
 
@@ -8,10 +8,9 @@ State: open.
 
 **Cause.** A starting operator adopted only a time on which a majority agreed within 500 ms. Otherwise it kept its stepped clock.
 
-**Fix.** It also adopts the median once it knows every operator's clock.
-
-**What remains.** With five operators, one of which is down, the starting one still keeps its clock if the three others disagree. Release 4cf8e2c always keeps it. Not tried: clamping its time into the range that the median can have.
+**Fix.** It also adopts the median once it knows every operator's clock. That left five operators with one down, where the three others disagree.
+So an operator whose clock is ahead of a majority of all operators now adopts that majority's latest time, whether or not they agree ([third-last-02](third-last-02-restart-adopts-fast-clock.md)).
 
 **Cost.** None.
 
-**Tests.** `LogClockTest.startDuringAStepConfirmsNothingAlthoughThePeersDisagree`. `startDuringAStepConfirmsNothingAlthoughOnePeerIsDownAndTheOthersDisagree` is the expected failure.
+**Tests.** `LogClockTest.startDuringAStepConfirmsNothingAlthoughThePeersDisagree` and `startDuringAStepConfirmsNothingAlthoughOnePeerIsDownAndTheOthersDisagree`.

@@ -66,6 +66,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .beginMessage(peerStatusEncoder)
                 .timeMs(parts.logClock.getConfirmedTimeMs())
                 .clockStepMs(parts.logClock.getStepMs())
+                .isClockUncompared(FrameWriter.toFlag(!parts.logClock.isStartCompared()))
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
                 .defectMask(parts.importer == null ? 0 : parts.candidateHealth.getOwnMask(parts.clock.nanoTime()))
@@ -194,7 +195,11 @@ final class PeerProtocol implements OperatorLink.Handler {
         LinkProbe probe = parts.fitness.getProbe(peerId);
         if (probe.hasReply()) {
             long maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
-            parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs(), maxAgeMs);
+            if (status.isClockUncompared() == Flag.YES) {
+                parts.logClock.recordStartingPeerTime(peerId, status.timeMs(), status.clockStepMs(), maxAgeMs);
+            } else {
+                parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs(), maxAgeMs);
+            }
         } else if (status.probeId() == 0) {
             // The first release answers no probes.
             parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs(), 0);

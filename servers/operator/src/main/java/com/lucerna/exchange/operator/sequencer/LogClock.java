@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.sequencer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.NanoClock;
@@ -82,8 +83,39 @@ public final class LogClock {
         recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
         recordTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
         if (!isStartCompared) {
-            confirmedClock.findMajorityTimeMs(getMonotonicMs()).ifPresent(this::compareStartWithMajority);
+            findTimeBeforeStepMs(getMonotonicMs()).ifPresent(this::compareStartWithMajority);
         }
+    }
+
+    /**
+     * Records the clock of a peer that has not compared it since its start, and so may report a step as confirmed. It
+     * counts as confirmed only while this operator is starting too.
+     */
+    public void recordStartingPeerTime(int peerId, long confirmedTimeMs, long stepMs, long maxAgeMs) {
+        if (isStartCompared) {
+            recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
+            recordSteppedTime(peerId, confirmedTimeMs + stepMs, maxAgeMs);
+        } else {
+            recordPeerTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
+        }
+    }
+
+    public boolean isStartCompared() {
+        return isStartCompared;
+    }
+
+    /**
+     * Returns the time that the own clock would show without a step before the start, once the peers' clocks suffice.
+     * If it is ahead of a majority, it most likely stepped together with the nearest clock. The earlier of those two
+     * times is the safe one, because log time cannot go back.
+     */
+    private OptionalLong findTimeBeforeStepMs(long monotonicMs) {
+        OptionalLong majorityTimeMs = confirmedClock.findMajorityTimeBehindMs(operatorId, monotonicMs);
+        if (majorityTimeMs.isEmpty()) {
+            return confirmedClock.findMajorityTimeMs(monotonicMs);
+        }
+        long nearestPeerTimeMs = confirmedClock.getTimeMs(steppedClock.findNearestPeerId(operatorId), monotonicMs);
+        return OptionalLong.of(Math.min(majorityTimeMs.getAsLong(), nearestPeerTimeMs));
     }
 
     /** This operator may have started during a step. Otherwise a rolling restart would confirm that at once. */
@@ -94,9 +126,13 @@ public final class LogClock {
     }
 
     private void recordTime(int id, long confirmedTimeMs, long stepMs, long maxAgeMs) {
+        confirmedClock.recordTime(id, confirmedTimeMs, getMonotonicMs(), maxAgeMs);
+        recordSteppedTime(id, confirmedTimeMs + stepMs, maxAgeMs);
+    }
+
+    private void recordSteppedTime(int id, long timeMs, long maxAgeMs) {
         long monotonicMs = getMonotonicMs();
-        confirmedClock.recordTime(id, confirmedTimeMs, monotonicMs, maxAgeMs);
-        steppedClock.recordTime(id, confirmedTimeMs + stepMs, monotonicMs, maxAgeMs);
+        steppedClock.recordTime(id, timeMs, monotonicMs, maxAgeMs);
         sampleMonotonicTimesMs[id] = monotonicMs - maxAgeMs;
     }
 

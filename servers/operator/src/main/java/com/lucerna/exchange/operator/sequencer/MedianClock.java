@@ -1,7 +1,9 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * The median of one clock of each operator. A sample has an unknown age, so each clock is kept as a lower and an upper
@@ -81,6 +83,28 @@ final class MedianClock {
             }
         }
         return OptionalLong.empty();
+    }
+
+    /** Returns the latest time of the earliest majority of all operators, if it is certainly far behind that operator's. */
+    OptionalLong findMajorityTimeBehindMs(int operatorId, long monotonicMs) {
+        int index = minOffsetsMs.length / 2;
+        return index < knownCount && minOffsetsMs[operatorId] - sortedMaxOffsetsMs[index] >= StepFilter.MIN_STEP_MS
+                ? OptionalLong.of(monotonicMs + sortedMinOffsetsMs[index])
+                : OptionalLong.empty();
+    }
+
+    /** Returns the other operator whose clock is nearest to that operator's. One must be known. */
+    int findNearestPeerId(int operatorId) {
+        return IntStream.range(0, minOffsetsMs.length)
+                .filter(id -> id != operatorId && minOffsetsMs[id] != UNKNOWN)
+                .boxed()
+                .min(Comparator.comparingLong(id -> Math.abs(minOffsetsMs[id] - minOffsetsMs[operatorId])))
+                .orElseThrow();
+    }
+
+    /** Returns a time that a known clock has certainly reached. */
+    long getTimeMs(int operatorId, long monotonicMs) {
+        return monotonicMs + minOffsetsMs[operatorId];
     }
 
     private void sortOffsets() {

@@ -10,7 +10,7 @@ final class StepFilter {
     private static final long MAX_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(10);
     private static final long MIN_CONFIRMATION_MS = TimeUnit.SECONDS.toMillis(5);
     /** Below the documented 1 s, because a step of exactly that size measures less after rounding. */
-    private static final long MIN_STEP_MS = 900;
+    static final long MIN_STEP_MS = 900;
 
     /** Log time needs longer to recover from a larger wrong step, so such a step must last longer. */
     private static final long CONFIRMATION_DIVISOR = 100;

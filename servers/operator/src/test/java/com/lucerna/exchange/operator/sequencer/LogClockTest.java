@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -241,7 +240,6 @@ class LogClockTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "third-final-01", message = "the confirmed time after a start during a step")
     void startDuringAStepConfirmsNothingAlthoughOnePeerIsDownAndTheOthersDisagree() {
         assertStartDuringAStepConfirmsNothing(5, 3);
     }
@@ -254,6 +252,45 @@ class LogClockTest {
         assertThat(starting.getConfirmedTimeMs())
                 .as("the confirmed time after a start during a step")
                 .isBetween(TRUE_TIME_MS - 2_000L * peerCount, TRUE_TIME_MS);
+    }
+
+    @ParameterizedTest(name = "wrongPeerId={0} wrongPeerStepMs={1}")
+    @CsvSource({"1, 0", "2, 0", "1, 36000000", "2, 36000000"})
+    void startDuringAStepAdoptsNoClockThatIsAhead(int wrongPeerId, long wrongPeerStepMs) {
+        ownErrorMs = 36_000_000;
+        clock = startClock();
+        for (int peerId = 1; peerId <= 2; peerId++) {
+            boolean isWrong = peerId == wrongPeerId;
+            clock.recordPeerTime(
+                    peerId, TRUE_TIME_MS + (isWrong ? 3_600_000 : 0), isWrong ? wrongPeerStepMs : ownErrorMs, 0);
+        }
+        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
+        assertOffsets(0, ownErrorMs);
+    }
+
+    @Test
+    void firstStatusOfAPeerThatStartedDuringAStepDoesNotMoveTheMedian() {
+        clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS + 3_600_000, 0, 0);
+        ownErrorMs = 36_000_000;
+
+        clock.recordStartingPeerTime(1, TRUE_TIME_MS + ownErrorMs, 0, 0);
+
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
+        assertOffsets(0, ownErrorMs);
+    }
+
+    @Test
+    void operatorsThatStartTogetherOutvoteAWrongClock() {
+        ownErrorMs = 3_600_000;
+        clock = startClock();
+        clock.recordStartingPeerTime(1, TRUE_TIME_MS, 0, 0);
+        assertThat(clock.isStartCompared()).isFalse();
+        clock.recordStartingPeerTime(2, TRUE_TIME_MS, 0, 0);
+
+        assertThat(clock.isStartCompared()).isTrue();
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 30_000)).isEqualTo(TRUE_TIME_MS);
     }
 
     /** Both clocks are truncated to milliseconds, so a step measures 1 ms less at some times. */
