@@ -3,16 +3,23 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** After an outage every index is stale, and the markets' first reports arrive in different batches. */
 final class StopAfterOutageScenarioTest extends ScenarioSupport {
+    private long stopId;
+
     @BeforeEach
     void openTwoPositionsWithAStop() {
         parameters.indexTimeoutMs = 10_000;
@@ -25,12 +32,11 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         createAmpleTraders(B);
         executeTrade(A, B, 100, 100);
         executeTrade(2, A, B, 100, 100);
-        placeSellStop(A, 100, 99);
+        stopId = placeSellStop(A, 100, 99).orderId();
         placeOrder(B, Side.BUY, 100, 97.9);
     }
 
     @Test
-    @ExpectedFailure(bug = "lead-stop-cancelled", message = "reasons of the cancels")
     void stopSurvivesUntilThePriceOfTheAccountsOtherMarket() {
         driver.advanceTime(20_000);
         reportPrice(1, 98);
@@ -60,12 +66,160 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void stopThatCouldFillInPartWaitsForTheOtherMarket() {
+        placeOrder(B, Side.BUY, 10, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTime(4_999);
+        reportPrice(1, 98);
+        reportPrice(2, 100);
+
+        assertStopFilled();
+    }
+
+    @Test
+    void stopSurvivesMarketsThatReopenInTurn() {
+        placeOrder(B, Side.BUY, 10, 98.5);
+        driver.administerExchange(Commands.encodeMarketMode(0, MarketMode.HALTED));
+        driver.advanceTimeWithoutOutage(6_000);
+        reportPrice(1, 98);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+
+        assertStopFilled();
+    }
+
+    @Test
+    void fillOrKillStopWaitsForTheOtherMarket() {
+        driver.sendCommand(A, Commands.encodeCancel(stopId, ""));
+        driver.takeOutputs();
+        placeOrder(A, Side.SELL, 100, 97, order -> {
+            order.timeInForce = TimeInForce.FOK;
+            order.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+            order.triggerPriceTicks = convertToTicks(99);
+        });
+        placeOrder(B, Side.BUY, 10, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTime(5_000);
+        reportPrice(1, 98);
+        reportPrice(2, 100);
+
+        assertStopFilled();
+    }
+
+    @Test
+    void partialFillWaitsForAtMostFiveSeconds() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        driver.advanceTime(5_000);
+        reportPrice(1, 98);
+
+        assertThat(getPositionLots(A)).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "lead-stop-cancelled", message = "reasons of the cancels")
+    void remainderOfAPartlyFilledStopSurvivesALastingStaleMarket() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTime(5_000);
+        reportPrice(1, 98);
+        reportPrice(2, 100);
+
+        assertStopFilled();
+    }
+
+    @Test
+    void deferredStopFillsInPartBeforeALiquidation() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        driver.advanceTimeWithoutOutage(20_000);
+        reportPrice(1, 98);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        driver.sendCommand(B, Commands.encodeMassCancel(1, SideFilter.BOTH));
+        placeOrder(B, Side.BUY, 90, 56);
+        placeOrder(B, Side.BUY, 10, 55.9);
+        reportPrice(1, 56);
+
+        assertThat(getPositionLots(A)).isEqualTo(10);
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+    }
+
+    @Test
+    void deferredStopTakesOnlyABidAtTheIndexWhileTheOtherMarketIsStale() {
+        reportFirstMarketAfterOutage();
+        driver.advanceTime(6_000);
+        reportPrice(1, 98);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        assertThat(executor.hasPendingWork()).isFalse();
+        placeOrder(B, Side.BUY, 100, 98);
+        reportPrice(1, 98);
+
+        assertStopFilled();
+        assertThat(describeBook()).isEqualTo("100@97.9 |");
+    }
+
+    @Test
+    void deferredStopAwaitsItsTriggerAgainAfterTheMarkRecovers() {
+        reportFirstMarketAfterOutage();
+        reportPrice(1, 100);
+        reportPrice(2, 100);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        reportPrice(1, 98);
+
+        assertStopFilled();
+    }
+
+    @Test
+    void deferredStopCanBeCancelled() {
+        reportFirstMarketAfterOutage();
+        driver.sendCommand(A, Commands.encodeCancel(stopId, ""));
+        reportPrice(2, 100);
+
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.CANCEL_REQUESTED);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+    }
+
+    @Test
+    void deferredStopFiresAfterAReturnToRulesVersion3() {
+        reportFirstMarketAfterOutage();
+        executor.setRulesVersion(3);
+        driver.executeInputs();
+
+        assertStopFilled();
+    }
+
+    @Test
+    void retriesAreSlicedAndFollowTheStopOfAnotherAccount() {
+        createAmpleTraders(C);
+        executeTrade(C, B, 1, 100);
+        placeSellStop(C, 1, 97.95);
+        IntStream.range(0, 99).forEach(_ -> placeSellStop(A, 100, 99));
+        reportFirstMarketAfterOutage();
+        driver.drainPendingWork();
+        reportPrice(1, 97.95);
+
+        assertThat(getPositionLots(C)).isZero();
+        assertThat(driver.drainPendingWork()).isEqualTo(4);
+        assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(100);
+    }
+
+    @Test
     void stopFiresAtOnceUnderRulesVersion3() {
         executor.setRulesVersion(3);
         driver.advanceTime(20_000);
         reportPrice(1, 98);
 
         assertThat(takeCancelReasons()).doesNotContain(OrderReason.MARGIN);
+        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+    }
+
+    private void reportFirstMarketAfterOutage() {
+        driver.advanceTime(20_000);
+        reportPrice(1, 98);
+    }
+
+    private void assertStopFilled() {
+        assertThat(takeCancelReasons()).as("reasons of the cancels").isEmpty();
         assertThat(driver.queryMarket(1).openInterestLots()).isZero();
     }
 }

@@ -65,7 +65,7 @@ final class TradingEngine implements Engine {
 
     @Override
     public void setRulesVersion(int rulesVersion) {
-        state.setRulesVersion(RulesVersion.checkSupported(rulesVersion));
+        batchExecutor.setRulesVersion(RulesVersion.checkSupported(rulesVersion));
     }
 
     @Override

@@ -66,6 +66,7 @@ public final class ExchangeState {
             if (rulesVersion < RulesVersion.V4) {
                 unconfirmedStep.endStep(/* isUndone= */ false);
                 sessions.clearSupersessions();
+                clearDeferrals();
             }
             if (rulesVersion < RulesVersion.V3) {
                 knownOrders.clearLaterFields();
@@ -83,6 +84,12 @@ public final class ExchangeState {
             }
         }
         this.rulesVersion = rulesVersion;
+    }
+
+    private void clearDeferrals() {
+        for (long order; (order = openOrders.findDeferredOrder(Long.MAX_VALUE)) != Table.NO_RECORD; ) {
+            openOrders.setRetryRound(order, markets.getMarket(OrderRecord.MARKET_ID.get(order)), 0);
+        }
     }
 
     /** Turns an empty state into the genesis state. */

@@ -74,6 +74,8 @@ public final class GlobalRecord {
     public static final Field.Int32 REMOVAL_CURSOR = LAYOUT.addInt32("removalCursor");
     /** The last steady time at which clients could send requests, as far as the log shows. */
     static final Field.Int64 SERVED_TIME_MS = LAYOUT.addInt64("servedTimeMs");
+    /** Counts the price reports and administration commands. Each starts a round of retries of the deferred triggers. */
+    public static final Field.Int64 RETRY_ROUND = LAYOUT.addInt64("retryRound");
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
@@ -83,7 +85,8 @@ public final class GlobalRecord {
                     STEP_MS,
                     STEP_ORDER_ID,
                     REMOVAL_CURSOR,
-                    SERVED_TIME_MS)
+                    SERVED_TIME_MS,
+                    RETRY_ROUND)
             .introduceFields(
                     RulesVersion.V3,
                     OUTAGE_MS,

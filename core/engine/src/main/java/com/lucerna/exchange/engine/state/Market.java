@@ -17,6 +17,9 @@ public final class Market {
     /** The value of one lot at one tick. */
     public final long unit;
 
+    /** The untriggered orders that are deferred, and so in neither trigger index. */
+    int deferredOrderCount;
+
     private final Table table;
     private final BookSide bids;
     private final BookSide asks;
@@ -58,7 +61,7 @@ public final class Market {
         return side == Sides.BUY ? bids : asks;
     }
 
-    /** Returns the untriggered orders of one kind. The key is (trigger price times the kind's sign, order id). */
+    /** Returns the untriggered orders of one kind that are not deferred. The key is (trigger price times the kind's sign, order id). */
     public SortedIndex getTriggers(int triggerKind) {
         return getTriggerSign(triggerKind) > 0 ? risingTriggers : fallingTriggers;
     }
@@ -96,6 +99,7 @@ public final class Market {
     public boolean hasOpenOrders() {
         return bids.getOrderCount() > 0
                 || asks.getOrderCount() > 0
+                || deferredOrderCount > 0
                 || !risingTriggers.isEmpty()
                 || !fallingTriggers.isEmpty();
     }

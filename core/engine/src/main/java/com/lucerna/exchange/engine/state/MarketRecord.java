@@ -87,8 +87,11 @@ public final class MarketRecord {
     /** The first tier's lowest earlier margin rate that a position may still have, or 0 after a scan of the live market. */
     public static final Field.Int64 PREVIOUS_MARGIN_PPM = LAYOUT.addInt64("previousMarginPpm");
 
+    /** The last steady time at which the index became fresh, or the market opened with a frozen mark. */
+    public static final Field.Int64 RESUME_TIME_MS = LAYOUT.addInt64("resumeTimeMs");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM)
+            .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM, RESUME_TIME_MS)
             .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 
     private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);

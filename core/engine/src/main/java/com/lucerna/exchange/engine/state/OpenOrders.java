@@ -31,6 +31,9 @@ public final class OpenOrders {
     /** The same entries under the key (market id, 2 * account id + side). */
     private final SortedIndex voidedSidesByMarket;
 
+    /** The key is (retry round, order id). */
+    private final SortedIndex deferredTriggers;
+
     /** The list id is the address of the side block. */
     private final ListSeekIndex sideSeekIndex;
 
@@ -55,6 +58,7 @@ public final class OpenOrders {
         orderByExpiry = new SortedIndex(treeNodes);
         voidedSides = new SortedIndex(treeNodes);
         voidedSidesByMarket = new SortedIndex(treeNodes);
+        deferredTriggers = new SortedIndex(treeNodes);
         sideSeekIndex = new ListSeekIndex(
                 store,
                 orders,
@@ -208,7 +212,7 @@ public final class OpenOrders {
         }
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
             PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), 1);
-            getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
+            indexTrigger(order, market);
         }
     }
 
@@ -216,8 +220,48 @@ public final class OpenOrders {
     public void releaseTrigger(long order, Market market) {
         orders.prepareWrite(order);
         PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), -1);
-        getTriggers(order, market).removeEntry(getTriggerKey(order), OrderRecord.ORDER_ID.get(order));
+        unindexTrigger(order, market);
         OrderRecord.setStatus(order, OrderRecord.STATUS_OPEN);
+    }
+
+    /** Defers an untriggered order until {@code retryRound}, or with 0 makes it await its trigger price again. */
+    public void setRetryRound(long order, Market market, long retryRound) {
+        orders.prepareWrite(order);
+        unindexTrigger(order, market);
+        OrderRecord.RETRY_ROUND.set(order, retryRound);
+        indexTrigger(order, market);
+    }
+
+    /** Returns the first deferred order whose retry round is at most {@code maxRound}, or no record. */
+    public long findDeferredOrder(long maxRound) {
+        return deferredTriggers.isEmpty() || deferredTriggers.getFirstMajor() > maxRound
+                ? NO_RECORD
+                : orders.getRecord(deferredTriggers.getFirstValue());
+    }
+
+    public boolean isTriggerReached(long order, Market market) {
+        int triggerKind = ConditionRecord.TRIGGER_KIND.get(knownOrders.getCondition(order));
+        return getTriggerKey(order) <= Market.getTriggerSign(triggerKind) * market.getMarkTicks();
+    }
+
+    private void indexTrigger(long order, Market market) {
+        long orderId = OrderRecord.ORDER_ID.get(order);
+        if (OrderRecord.RETRY_ROUND.get(order) == 0) {
+            getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
+        } else {
+            deferredTriggers.addEntry(OrderRecord.RETRY_ROUND.get(order), orderId, orders.getIndex(order));
+            market.deferredOrderCount++;
+        }
+    }
+
+    private void unindexTrigger(long order, Market market) {
+        long orderId = OrderRecord.ORDER_ID.get(order);
+        if (OrderRecord.RETRY_ROUND.get(order) == 0) {
+            getTriggers(order, market).removeEntry(getTriggerKey(order), orderId);
+        } else {
+            deferredTriggers.removeEntry(OrderRecord.RETRY_ROUND.get(order), orderId);
+            market.deferredOrderCount--;
+        }
     }
 
     public void addToBook(long order, Market market) {

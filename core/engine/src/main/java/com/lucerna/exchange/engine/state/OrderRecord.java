@@ -43,6 +43,8 @@ public final class OrderRecord {
     public static final Field.Int64 PRIORITY = LAYOUT.addInt64("priority");
     /** In {@link RuleClocks#getServiceMs service time}. It replaces the priority when the order closes. */
     public static final Field.Int64 CLOSE_TIME_MS = new Field.Int64("closeTimeMs", PRIORITY.offset());
+    /** It replaces the priority in an untriggered order: the round that retries its deferred trigger, or 0. */
+    static final Field.Int64 RETRY_ROUND = new Field.Int64("retryRound", PRIORITY.offset());
 
     public static final Field.Uint48 CREATE_TIME_MS = LAYOUT.addUint48("createTimeMs");
 

@@ -113,6 +113,12 @@ public final class BatchExecutor {
         administration.setKeyListener(listener);
     }
 
+    /** A return to an earlier version can make deferred triggers due. */
+    public void setRulesVersion(int rulesVersion) {
+        state.setRulesVersion(rulesVersion);
+        triggers.recheckMarkets();
+    }
+
     /** See {@link Engine#execute}. */
     public void executeBatch(
             long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {

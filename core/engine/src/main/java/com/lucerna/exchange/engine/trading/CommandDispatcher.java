@@ -125,12 +125,12 @@ final class CommandDispatcher {
                         input.wrapDecoder(withdraw, message).amount(),
                         result);
             case ReportPricesDecoder.TEMPLATE_ID -> {
-                triggers.recheckMarkets();
+                triggers.beginRetryRound();
                 yield oracle.reportPrices(
                         SessionRecord.KEY_ID.get(session), input.wrapDecoder(reportPrices, message), result);
             }
             case AdministerDecoder.TEMPLATE_ID -> {
-                triggers.recheckMarkets();
+                triggers.beginRetryRound();
                 yield administration.executeCommands(SessionRecord.KEY_ID.get(session), message, result);
             }
             default -> ResultCode.MALFORMED;

@@ -66,6 +66,7 @@ final class ExchangeState {
     boolean isScanRequested;
     boolean hasMemoryPressure;
     int triggerCursor;
+    long retryRound;
     int removalCursor;
 
     /** The steps of the long orders of this batch, by account id. */

@@ -50,6 +50,7 @@ final class Market {
     long drift;
     long scanDrift;
     int previousMarginPpm;
+    long resumeTimeMs;
 
     private final NavigableSet<Order> bids = new TreeSet<>(getMatchingOrder(Side.BUY));
     private final NavigableSet<Order> asks = new TreeSet<>(getMatchingOrder(Side.SELL));

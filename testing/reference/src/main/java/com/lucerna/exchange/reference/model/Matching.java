@@ -31,6 +31,9 @@ final class Matching {
         }
     }
 
+    /** What an order would do. */
+    record DryRun(long filledLots, int stepCount, @Nullable OrderReason stopReason) {}
+
     private final ExchangeState state;
     private final EventWriter events;
     private final OrderRegistry registry;
@@ -141,7 +144,7 @@ final class Matching {
 
     /** Returns whether the order would fill whole, and charges it for the orders within its reach if not. */
     boolean checkFillOrKill(Order order, long priceTicks, long quantityLots) {
-        if (canFillWhole(order, priceTicks, quantityLots)) {
+        if (simulateOrder(order, priceTicks, quantityLots).filledLots() == quantityLots) {
             return true;
         }
         state.workCount = (int) order.market
@@ -174,8 +177,8 @@ final class Matching {
         }
     }
 
-    /** Runs the steps on copies of the accounts, and returns whether they fill {@code quantityLots}. */
-    private boolean canFillWhole(Order order, long priceTicks, long quantityLots) {
+    /** Runs the steps on copies of the accounts. */
+    DryRun simulateOrder(Order order, long priceTicks, long quantityLots) {
         Map<Integer, Account> makerCopies = new TreeMap<>();
         Account takerCopy = order.account;
         long remainingLots = quantityLots;
@@ -188,8 +191,10 @@ final class Matching {
             while (makerLots > 0 && remainingLots > 0) {
                 Account makerCopy = makerCopies.getOrDefault(maker.account.id, maker.account);
                 Step step = planStep(order, takerCopy, remainingLots, maker, makerCopy, makerLots);
-                if (++stepCount > computeStepLimit(order.account) || step.stopReason() != null) {
-                    return false;
+                OrderReason stopReason =
+                        ++stepCount > computeStepLimit(order.account) ? OrderReason.MATCH_LIMIT : step.stopReason();
+                if (stopReason != null) {
+                    return new DryRun(quantityLots - remainingLots, stepCount, stopReason);
                 }
                 if (step.removeReason() != null) {
                     break;
@@ -205,7 +210,7 @@ final class Matching {
                 remainingLots -= lots;
             }
         }
-        return remainingLots == 0;
+        return new DryRun(quantityLots - remainingLots, stepCount, null);
     }
 
     /** Decides one step without changing anything. A {@code taker} with a liquidating account is a liquidation order. */

@@ -42,6 +42,8 @@ final class Order {
     long requestedLots;
     OrderReason closeReason = OrderReason.PLACED;
     boolean hasTriggered;
+    boolean isDeferred;
+    long deferralRound;
 
     Order(Account account, Market market, Side side) {
         this.account = account;

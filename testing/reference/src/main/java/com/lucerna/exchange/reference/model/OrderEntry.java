@@ -153,7 +153,7 @@ final class OrderEntry {
         }
     }
 
-    /** Runs the entry checks, and then gives the order its effective price and quantity. */
+    /** Runs the entry checks, and then defers the order or gives it its effective price and quantity. */
     private void admitOrder(Order order) {
         Market market = order.market;
         long priceTicks =
@@ -173,9 +173,12 @@ final class OrderEntry {
                     ResultCode.LIMIT_EXCEEDED);
         }
         checkAddedRisk(order, priceTicks, quantityLots);
-        require(
-                order.timeInForce != TimeInForce.FOK || matching.checkFillOrKill(order, priceTicks, quantityLots),
-                ResultCode.FILL_OR_KILL_UNFILLED);
+        boolean passesFillOrKill =
+                order.timeInForce != TimeInForce.FOK || matching.checkFillOrKill(order, priceTicks, quantityLots);
+        if (order.status == OrderStatus.UNTRIGGERED && deferTrigger(order, priceTicks, quantityLots)) {
+            return;
+        }
+        require(passesFillOrKill, ResultCode.FILL_OR_KILL_UNFILLED);
         order.priceTicks = priceTicks;
         order.quantityLots = quantityLots;
     }
@@ -315,14 +318,27 @@ final class OrderEntry {
     /** Returns the orders whose trigger is due, in firing order. */
     List<Order> findDueTriggers() {
         return state.openOrders.values().stream()
-                .filter(order -> order.status == OrderStatus.UNTRIGGERED
-                        && order.market.isLive(state.steadyMs)
-                        && order.isTriggerReached())
-                .filter(order -> state.unconfirmedStep.stepMs == 0
-                        || registry.findLapseReason(order).isEmpty())
+                .filter(order -> !order.isDeferred && isDue(order))
                 .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
                         .thenComparing(order -> order.triggerKind)
                         .thenComparingLong(order -> -Math.abs(order.market.markTicks - order.triggerPriceTicks)))
+                .toList();
+    }
+
+    private boolean isDue(Order order) {
+        return order.status == OrderStatus.UNTRIGGERED
+                && order.market.isLive(state.steadyMs)
+                && order.isTriggerReached()
+                && (state.unconfirmedStep.stepMs == 0
+                        || registry.findLapseReason(order).isEmpty());
+    }
+
+    /** Returns the orders that were deferred in an earlier round, in the order of their retries. */
+    List<Order> findRetries() {
+        return state.openOrders.values().stream()
+                .filter(order -> order.isDeferred && order.deferralRound < state.retryRound)
+                .sorted(Comparator.<Order>comparingLong(order -> order.deferralRound)
+                        .thenComparingLong(order -> order.id))
                 .toList();
     }
 
@@ -338,6 +354,32 @@ final class OrderEntry {
             state.triggerCursor = state.hasRules(RulesVersion.V3) ? order.market.id : 0;
             budget -= TRIGGER_COST + STEP_COST * fireTrigger(order);
         }
+        for (Order order : findRetries()) {
+            if (budget > 0) {
+                order.isDeferred = false;
+                budget -= TRIGGER_COST + (isDue(order) ? STEP_COST * fireTrigger(order) : 0);
+            }
+        }
+    }
+
+    /** Returns whether it has deferred the order. */
+    private boolean deferTrigger(Order order, long priceTicks, long quantityLots) {
+        if (!state.hasRules(RulesVersion.V4)
+                || order.account.getNonzeroPositions().stream()
+                        .allMatch(position -> position.market.isLive(state.steadyMs))) {
+            return false;
+        }
+        Matching.DryRun dryRun = matching.simulateOrder(order, priceTicks, quantityLots);
+        order.isDeferred = dryRun.stopReason() == OrderReason.MARGIN
+                && (dryRun.filledLots() == 0
+                        || order.timeInForce == TimeInForce.FOK
+                        || (state.steadyMs < order.market.resumeTimeMs + 5_000
+                                && order.account.computeEquity() >= order.account.computeMaintenanceMargin()));
+        if (order.isDeferred) {
+            order.deferralRound = state.retryRound;
+            state.workCount += dryRun.stepCount();
+        }
+        return order.isDeferred;
     }
 
     private int fireTrigger(Order order) {
@@ -352,6 +394,9 @@ final class OrderEntry {
         } catch (Rejection _) {
             registry.removeOrder(order, OrderReason.TRIGGER_REJECTED);
             return state.hasRules(RulesVersion.V3) ? state.workCount : 0;
+        }
+        if (order.isDeferred) {
+            return state.workCount;
         }
         order.hasTriggered = true;
         return matching.executeOrder(order, OrderReason.TRIGGERED, 0);

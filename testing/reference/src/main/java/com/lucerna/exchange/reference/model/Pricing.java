@@ -90,7 +90,7 @@ final class Pricing {
             }
         }
         if (!wasFresh) {
-            state.solvency.holdBeforeChange(market);
+            resumeMarket(market);
         }
         if (!isMarkFrozen(market)) {
             moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs);
@@ -99,11 +99,16 @@ final class Pricing {
         state.isScanRequested |= !wasFresh || market.markTicks != previousMarkTicks;
     }
 
+    private void resumeMarket(Market market) {
+        state.solvency.holdBeforeChange(market);
+        market.resumeTimeMs = state.hasRules(RulesVersion.V4) ? state.steadyMs : 0;
+    }
+
     void changeMode(Market market, MarketMode mode) {
         if (market.mode == MarketMode.DELISTED) {
             fixPrice(market, 0);
         } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
-            state.solvency.holdBeforeChange(market);
+            resumeMarket(market);
             moveMark(market, computeMarkTicks(market), true);
         }
         market.mode = mode;

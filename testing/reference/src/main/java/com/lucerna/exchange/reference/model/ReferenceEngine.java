@@ -139,10 +139,12 @@ public final class ReferenceEngine implements BatchExecutor {
                 }
                 case ReportPricesDecoder command -> {
                     require(ScopesDecoder.oracle(key.scopes()), ResultCode.NOT_PERMITTED);
+                    state.retryRound++;
                     yield pricing.reportPrices(key.id(), command);
                 }
                 case AdministerDecoder command -> {
                     require(ScopesDecoder.admin(key.scopes()), ResultCode.NOT_PERMITTED);
+                    state.retryRound++;
                     yield administration.runSignedCommands(key.id(), command);
                 }
                 case null, default -> throw new Rejection(ResultCode.MALFORMED);
@@ -169,6 +171,7 @@ public final class ReferenceEngine implements BatchExecutor {
         return !timers.findDueTimers().isEmpty()
                 || registry.findLapsedOrders().findAny().isPresent()
                 || !orderEntry.findDueTriggers().isEmpty()
+                || !orderEntry.findRetries().isEmpty()
                 || riskScan.hasPendingWork();
     }
 
@@ -192,6 +195,8 @@ public final class ReferenceEngine implements BatchExecutor {
             registry.forgetRejections();
             registry.clearPressureAttributes();
             state.markets.values().forEach(market -> market.previousMarginPpm = 0);
+            state.markets.values().forEach(market -> market.resumeTimeMs = 0);
+            state.openOrders.values().forEach(order -> order.isDeferred = false);
             clocks.returnToVersion3();
         }
         if (!state.hasRules(RulesVersion.V3)) {

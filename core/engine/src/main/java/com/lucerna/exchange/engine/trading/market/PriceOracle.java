@@ -73,8 +73,16 @@ public final class PriceOracle {
 
     /** Moves the mark of a writable market that has reopened to its index. */
     void unfreezeMark(Market market) {
-        hold.holdBeforeChange(market);
+        resumeMarket(market);
         moveMark(market, computeMarkTicks(market), true);
+    }
+
+    /** Must precede the first move of a writable market's mark after a stale index or a frozen mark. */
+    private void resumeMarket(Market market) {
+        hold.holdBeforeChange(market);
+        if (state.hasRules(RulesVersion.V4)) {
+            MarketRecord.RESUME_TIME_MS.set(market.record, state.getSteadyMs());
+        }
     }
 
     /** Sets the index and the mark of a writable market, and drops its sources and its samples. 0 means no price. */
@@ -165,7 +173,7 @@ public final class PriceOracle {
             state.requestRiskScan();
         }
         if (!wasFresh) {
-            hold.holdBeforeChange(market);
+            resumeMarket(market);
         }
         moveMark(market, markTicks, !wasFresh || OutageGrace.isActive(state));
         events.emitPriceEvent(market);

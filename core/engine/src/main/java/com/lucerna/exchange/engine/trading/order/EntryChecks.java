@@ -22,6 +22,9 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 
 /** The checks that a new, triggered or amended order passes directly before it executes. */
 public final class EntryChecks {
+    /** For this long after its market resumes, a trigger that could fill in part is deferred too. */
+    private static final long PARTIAL_FILL_DEFERRAL_MS = 5_000;
+
     private final ExchangeState state;
     private final Markets markets;
     private final Accounts accounts;
@@ -68,6 +71,25 @@ public final class EntryChecks {
         return isFillOrKill && !fillOrKill.wouldFill(request, position, market)
                 ? ResultCode.FILL_OR_KILL_UNFILLED
                 : ResultCode.OK;
+    }
+
+    /**
+     * Returns whether a due trigger, for which {@link #checkEntry} returned {@code entryCode}, must stay untriggered. A position
+     * in a market that is not live needs full collateral, so a fill check that fails now may pass after the next price.
+     */
+    boolean shouldDeferTrigger(OrderRequest request, long position, Market market, ResultCode entryCode) {
+        long account = accounts.getAccount(request.accountId);
+        boolean isUnfilledFillOrKill = entryCode == ResultCode.FILL_OR_KILL_UNFILLED;
+        if (!state.hasRules(RulesVersion.V4)
+                || (entryCode != ResultCode.OK && !isUnfilledFillOrKill)
+                || markets.areAllLive(state.getSteadyMs())
+                || margin.computeNonLiveNotional(account) == 0) {
+            return false;
+        }
+        boolean defersPartialFill = isUnfilledFillOrKill
+                || (state.getSteadyMs() - MarketRecord.RESUME_TIME_MS.get(market.record) < PARTIAL_FILL_DEFERRAL_MS
+                        && margin.meetsMaintenanceMargin(account));
+        return fillOrKill.wouldFailFillCheck(request, position, market, defersPartialFill ? request.lots : 0);
     }
 
     /** The checks of a new order with a trigger, which holds no margin until it fires. */

@@ -13,9 +13,11 @@ import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the steps of {@link Matcher} without changing anything, to find whether an order would fill whole. */
+/** Runs the steps of {@link Matcher} without changing anything, to find whether an order would fill whole, or fail its fill check. */
 final class FillOrKillCheck {
     private static final int TAKER = 0;
     private static final int SLOT_BITS = 11;
@@ -39,6 +41,7 @@ final class FillOrKillCheck {
     private final long[] makers = new long[StepBudget.MAX_ORDER_STEPS];
 
     private int makerCount;
+    private int remainingLots;
 
     FillOrKillCheck(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
         this.state = state;
@@ -63,6 +66,33 @@ final class FillOrKillCheck {
         }
         result.setWorkCount(makerCount);
         budget.chargeOrder(request.accountId, makerCount);
+        return false;
+    }
+
+    /**
+     * Returns whether the order would stop with {@code MARGIN} after at most {@code maxFilledLots}. If so, it adds the steps
+     * up to that stop to the result's work count.
+     */
+    boolean wouldFailFillCheck(OrderRequest request, long takerPosition, Market market, int maxFilledLots) {
+        BookSide book = market.getBook(Sides.getOpposite(request.getSide()));
+        int stepLimit = budget.getStepLimit(request.accountId);
+        beginSimulation(request, takerPosition);
+        long maker = book.findFirstOrder(book.getBestLevelId());
+        for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {
+            maker = book.findLiveOrderFrom(maker, state.openOrders, RuleClocks.getLatestMs(state.global));
+            if (maker == NO_RECORD || book.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), request.priceTicks)) {
+                return false;
+            }
+            OrderReason stopReason = simulateStep(request, maker, market);
+            if (stopReason == OrderReason.MARGIN) {
+                result.setWorkCount(result.getWorkCount() + stepCount);
+                return true;
+            }
+            if (stopReason != null || request.lots - remainingLots > maxFilledLots) {
+                return false;
+            }
+            maker = book.findNextOrder(maker);
+        }
         return false;
     }
 
@@ -94,31 +124,38 @@ final class FillOrKillCheck {
     }
 
     private boolean simulateSteps(OrderRequest request, long takerPosition, Market market) {
+        beginSimulation(request, takerPosition);
+        OrderReason stopReason = null;
+        for (int i = 0; i < makerCount && stopReason == null; i++) {
+            stopReason = simulateStep(request, makers[i], market);
+        }
+        return stopReason == OrderReason.TRADED;
+    }
+
+    private void beginSimulation(OrderRequest request, long takerPosition) {
         partyCount = 0;
         findParty(takerPosition);
-        int takerSide = request.getSide();
-        int makerSide = Sides.getOpposite(takerSide);
-        int remainingLots = request.lots;
-        for (int i = 0; i < makerCount && remainingLots > 0; i++) {
-            long maker = makers[i];
-            int party = findParty(state.openOrders.getPosition(maker));
-            if (party == TAKER) {
-                if (OrderRecord.unpackSelfTradeMode(request.attributes) != SelfTradeMode.CANCEL_MAKER.value()) {
-                    return false;
-                }
-                continue;
-            }
-            int makerLots =
-                    Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);
-            trade.setTerms(market, takerSide, OrderRecord.PRICE_TICKS.get(maker), Math.min(remainingLots, makerLots));
-            if (trade.lots > 0 && simulateFill(party, makerSide, trade.computeMakerFee())) {
-                if (!simulateFill(TAKER, takerSide, trade.computeTakerFee())) {
-                    return false;
-                }
-                remainingLots -= trade.lots;
-            }
+        remainingLots = request.lots;
+    }
+
+    /** Returns the reason for which the order would close, or null if it would go on. */
+    private @Nullable OrderReason simulateStep(OrderRequest request, long maker, Market market) {
+        int party = findParty(state.openOrders.getPosition(maker));
+        if (party == TAKER) {
+            return OrderRecord.unpackSelfTradeMode(request.attributes) == SelfTradeMode.CANCEL_MAKER.value()
+                    ? null
+                    : OrderReason.SELF_TRADE;
         }
-        return remainingLots == 0;
+        int takerSide = request.getSide();
+        int makerLots = Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);
+        trade.setTerms(market, takerSide, OrderRecord.PRICE_TICKS.get(maker), Math.min(remainingLots, makerLots));
+        if (trade.lots > 0 && simulateFill(party, Sides.getOpposite(takerSide), trade.computeMakerFee())) {
+            if (!simulateFill(TAKER, takerSide, trade.computeTakerFee())) {
+                return OrderReason.MARGIN;
+            }
+            remainingLots -= trade.lots;
+        }
+        return remainingLots == 0 ? OrderReason.TRADED : null;
     }
 
     /** Returns whether the party passes the fill check, and if so records the fill. */

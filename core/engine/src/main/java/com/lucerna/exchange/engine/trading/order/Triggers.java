@@ -51,6 +51,14 @@ public final class Triggers {
     }
 
     /** Must follow whatever can move a mark or make a market live. */
+    public void beginRetryRound() {
+        if (state.hasRules(RulesVersion.V4)) {
+            GlobalRecord.RETRY_ROUND.add(state.global, 1);
+        }
+        recheckMarkets();
+    }
+
+    /** Discards the cached results of earlier searches. */
     public void recheckMarkets() {
         mayHaveDueOrders = true;
         if (skipTimeMs != 0) {
@@ -68,16 +76,17 @@ public final class Triggers {
 
     public boolean hasDueOrders() {
         recheckSkippedOrders();
-        return mayHaveDueOrders && findNextDueOrder() != NO_RECORD;
+        return findNextRetry() != NO_RECORD || (mayHaveDueOrders && findNextDueOrder() != NO_RECORD);
     }
 
     public void fireDueOrders() {
         recheckSkippedOrders();
-        for (int budget = SLICE_BUDGET; budget > 0 && mayHaveDueOrders; ) {
+        int budget = SLICE_BUDGET;
+        while (budget > 0 && mayHaveDueOrders) {
             long order = findNextDueOrder();
             if (order == NO_RECORD) {
                 mayHaveDueOrders = false;
-                return;
+                break;
             }
             Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
             if (state.hasRules(RulesVersion.V3)) {
@@ -85,6 +94,33 @@ public final class Triggers {
             }
             budget -= ORDER_COST + STEP_COST * fireOrder(order, market);
         }
+        for (long order; budget > 0 && (order = findNextRetry()) != NO_RECORD; ) {
+            budget -= ORDER_COST + STEP_COST * retryOrder(order);
+        }
+    }
+
+    private long findNextRetry() {
+        return state.openOrders.findDeferredOrder(GlobalRecord.RETRY_ROUND.get(state.global));
+    }
+
+    /** Ends an order's deferral, fires it if it is due, and returns the number of steps. */
+    private int retryOrder(long order) {
+        Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
+        state.openOrders.setRetryRound(order, market, 0);
+        boolean isDue = market.isLive(state.getSteadyMs())
+                && state.openOrders.isTriggerReached(order, market)
+                && !skipWithheldOrder(order);
+        return isDue ? fireOrder(order, market) : 0;
+    }
+
+    /** Returns whether an unconfirmed step withholds the order, and if so records the time of the skip. */
+    private boolean skipWithheldOrder(long order) {
+        long latestMs = RuleClocks.getLatestMs(state.global);
+        if (!state.unconfirmedStep.isActive() || state.openOrders.canTrade(order, latestMs)) {
+            return false;
+        }
+        skipTimeMs = latestMs;
+        return true;
     }
 
     /** Searches the markets in a cycle that starts after the cursor, so that they take turns. */
@@ -119,13 +155,11 @@ public final class Triggers {
                         && market.isLive(state.getSteadyMs());
                 node = triggers.findNextNode(node)) {
             long order = state.knownOrders.table.getRecord(SortedIndex.getValue(node));
-            long latestMs = RuleClocks.getLatestMs(state.global);
-            if (!state.unconfirmedStep.isActive() || state.openOrders.canTrade(order, latestMs)) {
+            if (!skipWithheldOrder(order)) {
                 return order;
             }
             skippedPriceKeys[slot] = SortedIndex.getMajor(node);
             skippedOrderIds[slot] = SortedIndex.getMinor(node);
-            skipTimeMs = latestMs;
         }
         return NO_RECORD;
     }
@@ -143,7 +177,13 @@ public final class Triggers {
                 OrderRecord.QUANTITY_LOTS.get(order),
                 0);
         result.setWorkCount(0);
-        if (entryChecks.checkEntry(request, state.openOrders.getPosition(order), market) != ResultCode.OK) {
+        long position = state.openOrders.getPosition(order);
+        ResultCode code = entryChecks.checkEntry(request, position, market);
+        if (entryChecks.shouldDeferTrigger(request, position, market, code)) {
+            state.openOrders.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
+            return result.getWorkCount();
+        }
+        if (code != ResultCode.OK) {
             remover.removeOrder(order, market, OrderReason.TRIGGER_REJECTED);
             return state.hasRules(RulesVersion.V3) ? result.getWorkCount() : 0;
         }
