@@ -30,8 +30,8 @@ Funding in a live market is still paid, within its cap.
 
 ## Cost
 
-An account that lacks the collateral of a stale or halted position cannot close another position at a price worse than the index. Such an order,
-a stop included, is cancelled with `MARGIN`, and a liquidation deleverages instead. A deposit, or a close of the stale position, lifts that.
+An account that lacks the collateral of a stale or halted position cannot close another position at a price worse than the index. Such an order
+is cancelled with `MARGIN`, unless it is a [deferred stop](lead-stop-cancelled-after-outage.md), and a liquidation deleverages instead. A deposit, or a close of the stale position, lifts that.
 
 ## Tests
 

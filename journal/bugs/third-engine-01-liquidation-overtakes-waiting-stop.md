@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** The wait was removed.
 
-**Cost.** The bug that it fixed is open again.
+**Cost.** The bug that it had fixed returned, until only the affected orders were deferred.
 
 **Test.** `StopAfterOutageScenarioTest.staleMarketDoesNotDelayTheStopOfAnAccountWithoutAPositionThere`.
