@@ -23,9 +23,21 @@ orders in its way beyond its step limit, from a budget of 32,768 for the batch.
 ## What is left
 
 An order cannot rest across orders that the feed still shows, so it must remove them all first. The budget keeps that below the output that a
-batch's match steps can already have. Without one, a million voided orders are about 100 MB on the heap and 300 ms in one batch
-([bounded work](../bounded-work.md), [trading rules](../trading-rules.md)), accounts together can void 2^28, and a batch that exhausts the heap
-stops every operator at every replay. So such an order is cancelled with `MATCH_LIMIT`. Each attempt removes another 33,000.
+batch's match steps can already have. So such an order is cancelled with `MATCH_LIMIT`, and each repetition removes another 33,000.
+
+**Failed attempt.** The budget was removed. Accounts with the default 100,000 asks each mass-cancelled them, and a bid in the same batch crossed them all.
+Each row is one run of the engine alone, with a heap of 2 GiB, on a shared machine.
+
+| Accounts | The batch's time | Its output | The bid |
+| --- | --- | --- | --- |
+| 1 | 71 ms | 14 MB | Rests |
+| 10 | 205 ms | 138 MB | Rests |
+| 30 | 607 ms | 414 MB | Rests |
+| 80 | | `OutOfMemoryError` | No result |
+| 80, with the budget | 140 ms | 4.6 MB | Does not rest |
+
+Such a batch is in the log, so it would stop every operator at every replay, although a majority must accept orders. The change was undone.
+No heap suffices: accounts together can void 2^28 orders, which is 37 GB of events.
 
 No rule keeps all of these: a batch has a bounded output, each removal has its own book event, the feed is never crossed, and an order's result in its
 own batch says whether it rests. Each way out breaks programs that follow the manual:

@@ -13,6 +13,9 @@ deposits up to the balance limit, margins of 0.1% and 100%, the largest fees, fu
 on any overflow, and every restore audits the state. 3,000 seeds of 400 moves found no exception, no failed audit and no difference. `EngineFuzzTest` and
 `DifferentialTest` cover malformed inputs. Running out of memory was the one known way, and [kb21](kb21-state-exceeds-memory.md) now refuses that growth.
 
+**Failed attempt.** The operator caught the exception, dropped the batch's outputs and went on. The expected failure then passed. But in the engine alone, an exception
+injected between a trade's two fills left a short of 7 lots without a long, and the audit found that money was not conserved. All operators would agree on that state. The change was undone.
+
 **Why the entry is not skipped.** An operator could restore its snapshot and replay without the entry. But it cannot know that the exception is the same on
 the others: an `OutOfMemoryError` or a fault of its own machine is not. If a majority has executed the entry and released its results, skipping it loses
 acknowledged orders. Skipping is safe only after a majority has committed that none released it, which is a new consensus step on operators that have no

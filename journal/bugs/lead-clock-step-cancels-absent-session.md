@@ -12,6 +12,8 @@ A lead of an independent model tester, reproduced in the simulator.
 **Why it stays.** A lasting step and a suspension of the machines give the operators the same readings of both their clocks. After a suspension the client really was away for that time, and the manual promises to cancel. So
 either orders are cancelled early after a step, or stale ones trade late after a suspension. The first is the safe side of cancel-on-disconnect. Slewing the clocks avoids it.
 
+That argument does not cover a step under 1 s that is undone. A lower threshold for steps would narrow that case, and was not tried.
+
 **Cost.** None.
 
 **Test.** `CancelOnDisconnectTest.ordersStayIfTheClocksStepForwardDuringABriefAbsence` is an expected failure.
