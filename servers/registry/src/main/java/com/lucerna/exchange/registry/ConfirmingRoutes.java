@@ -85,11 +85,11 @@ final class ConfirmingRoutes implements Routes {
         return routes.handleRequest(method, uri, body);
     }
 
-    /** An operator's write waits behind the traders' transfers, which wait for its receipts. So its other requests have their own queue. */
+    /** A write can wait for the operators' receipts, or behind writes that do. So a source's other requests have their own queue. */
     @Override
     public Object selectQueue(Object source, String method, String uri) {
         boolean isReadOnly = method.equals("GET") || uri.startsWith("/v1/receipts");
-        return isReadOnly && findOperator(source).isPresent() ? new ReadQueue(source) : source;
+        return isReadOnly ? new ReadQueue(source) : source;
     }
 
     /** The status is 503, because a 4xx would also deny the effect of an earlier attempt whose outcome is unknown. */

@@ -153,6 +153,38 @@ class RegistryServerTest {
     }
 
     @Test
+    void transferThatWaitsForReceiptsDelaysNoReadFromItsAddress() {
+        var hasArrived = new CompletableFuture<Void>();
+        var isReleased = new CompletableFuture<Void>();
+        var isStarted = new AtomicBoolean();
+        // The wait for the operators reads this clock first, and a read never does.
+        var confirmation = new JournalConfirmation(registry, GENESIS.walletMasterSecret(), () -> {
+            if (isStarted.get() && hasArrived.complete(null)) {
+                isReleased.join();
+            }
+            return 0;
+        });
+        confirmation.markNewJournal();
+        var quorum = new ReceiptQuorum(registry, () -> 0, ReceiptQuorum.COVERAGE_TIMEOUT);
+        RegistryServer server = startServer(
+                new ConfirmingRoutes(registry, confirmation, quorum), Role.REGISTRY, "127.0.0.1", new UploadBudget());
+        HttpRegistry client = createClient(server, RegistryTls.createClientContext(authorityFile));
+        isStarted.set(true);
+        var funding = CompletableFuture.runAsync(
+                () -> client.fundAccounts(FundingRequest.createFaucetRequest(1, List.of(new Grant(7, 5, 0)))));
+        try {
+            CompletableFuture.anyOf(hasArrived, funding).join();
+
+            assertThat(client.getWallet(7).balance()).isZero();
+        } finally {
+            quorum.waiveReceipts();
+            isReleased.complete(null);
+        }
+        funding.join();
+        assertThat(client.getWallet(7).balance()).isEqualTo(5);
+    }
+
+    @Test
     void closesTheConnectionOfARevokedCertificate() throws Exception {
         InetSocketAddress address = startServer(Role.REGISTRY, "127.0.0.1").getAddress();
         try (var socket =
