@@ -8,9 +8,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A public file with a hash of each valid value of a shared secret, by which a server recognizes another exchange's secret or
@@ -51,10 +51,13 @@ public record SecretFingerprints(Path file) {
         }
     }
 
-    /** Returns a number that rises with each change of the secrets, or 0 if the file has none. */
-    public long readVersion() {
-        Matcher matcher = VERSION_LINE.matcher(Files.exists(file) ? readText() : "");
-        return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+    /** Returns one number for each change of the secrets that has led to this file, the newest first. */
+    public List<Long> readVersions() {
+        return VERSION_LINE
+                .matcher(Files.exists(file) ? readText() : "")
+                .results()
+                .map(match -> Long.parseLong(match.group(1)))
+                .toList();
     }
 
     private String readText() {
@@ -66,13 +69,18 @@ public record SecretFingerprints(Path file) {
     }
 
     void replaceFingerprints(List<byte[]> secrets) {
-        // The time keeps the version rising after the administrator's directory was restored from a backup.
-        long version = Math.max(readVersion() + 1, System.currentTimeMillis());
+        List<Long> earlierVersions = readVersions();
+        // The time keeps the version unique after the administrator's directory was restored from a backup.
+        long version =
+                Math.max(earlierVersions.isEmpty() ? 1 : earlierVersions.getFirst() + 1, System.currentTimeMillis());
+        String versionLines = Stream.concat(Stream.of(version), earlierVersions.stream())
+                .map(number -> "version=" + number + "\n")
+                .collect(Collectors.joining());
         DurableFiles.replaceFile(
                 file,
                 secrets.stream()
                         .map(secret -> computeFingerprint(secret) + "\n")
-                        .collect(Collectors.joining("", "", "version=" + version + "\n")),
+                        .collect(Collectors.joining("", "", versionLines)),
                 DurableFiles.Access.PUBLIC);
     }
 

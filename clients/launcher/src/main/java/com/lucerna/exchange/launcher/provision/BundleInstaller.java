@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,22 +73,30 @@ public final class BundleInstaller {
     /**
      * On an active operator's host, adds the cluster of a new operator's bundle, and returns it. The fingerprint is
      * computed with this host's own files, so it matches only if the new operators trust the real active cluster.
+     * The bundle replaces the file of a cluster after {@code announcedGeneration}, the newest that is pending or active.
      */
-    public ClusterConfig installSuccessor(String expectedFingerprint) {
+    public ClusterConfig installSuccessor(String expectedFingerprint, int announcedGeneration) {
         if (node.kind() != Node.Kind.OPERATOR) {
             throw new UserInputException("the bundle is for node=" + node.getName() + ", expected a new operator");
         }
+        String clusterPath = "cluster-" + node.generation() + ".toml";
         Map<String, String> newFiles = new TreeMap<>(bundle.files());
         newFiles.keySet()
-                .removeIf(path -> !path.equals("cluster-" + node.generation() + ".toml")
+                .removeIf(path -> !path.equals(clusterPath)
                         && !path.startsWith(PinnedKeys.DIRECTORY_NAME + "/operator-" + node.generation() + "-"));
         Map<String, String> installedFiles = PublicFiles.readFiles(directory);
-        newFiles.keySet().removeAll(installedFiles.keySet());
+        newFiles.keySet().removeIf(path -> installedFiles.containsKey(path) && !path.equals(clusterPath));
         ClusterConfig successor = PublicFiles.readMergedDeployment(installedFiles, newFiles, merged -> {
             checkPinned(merged, Node.listOperators(merged, node.generation()));
             checkFingerprint(merged, node.generation(), expectedFingerprint);
             return merged.loadCluster(node.generation());
         });
+        if (node.generation() <= announcedGeneration
+                && installedFiles.containsKey(clusterPath)
+                && !successor.equals(Deployment.load(directory).loadCluster(node.generation()))) {
+            throw new UserInputException("the bundle changes " + clusterPath + ", but generation=" + announcedGeneration
+                    + " is already announced or active");
+        }
         PublicFiles.writeFiles(directory, newFiles);
         return successor;
     }
@@ -97,11 +106,13 @@ public final class BundleInstaller {
                 .filter(file -> Files.exists(file)
                         && new PemCertificate(bundle.certificate(), PemCertificate.readText(file)).hasMatchingKey())
                 .findFirst()
-                .orElseThrow(() -> new UserInputException("the bundle of node=" + node.getName()
-                        + " certifies no key in " + keys.path() + "; install it where 'lucerna host keygen' ran"));
+                .orElseThrow(() -> new UserInputException(
+                        "the bundle of node=" + node.getName() + " certifies no key in " + keys.path()
+                                + "; install it where 'lucerna host keygen' ran. " + RollbackCheck.BACKUP_INSTRUCTION));
     }
 
     private String verifyDeployment(Deployment merged, @Nullable String expectedFingerprint) {
+        checkRetiredMarkers(merged);
         if (!new LocalCluster(merged, true).listNodes().contains(node)) {
             throw new UserInputException("the bundle's configuration has no node=" + node.getName());
         }
@@ -133,6 +144,24 @@ public final class BundleInstaller {
                 .anyMatch(trusted -> trusted.values().keySet().containsAll(changedNames)
                         && trusted.computeFingerprint().equals(expectedFingerprint));
         return isConfirmedByHolder ? expectedFingerprint : checkFingerprint(merged, generation, expectedFingerprint);
+    }
+
+    /** A bundle removes no cluster's marker, because an outdated bundle lacks it just like one that reactivates the cluster. */
+    private void checkRetiredMarkers(Deployment merged) {
+        List<Path> markers = (node.kind() == Node.Kind.OPERATOR ? List.of(node.generation()) : merged.listGenerations())
+                .stream().map(merged::getRetiredMarker).toList();
+        if (markers.stream().allMatch(Files::exists)) {
+            String localMarkers = markers.stream()
+                    .map(marker -> marker.getFileName().toString())
+                    .filter(fileName -> !bundle.files().containsKey(fileName))
+                    .map(fileName -> directory.resolve(fileName).toString())
+                    .collect(Collectors.joining(" and "));
+            throw new UserInputException("every cluster of node=" + node.getName() + " would be retired"
+                    + (localMarkers.isEmpty()
+                            ? ""
+                            : "; the bundle is outdated, unless a restore has reactivated a cluster: then delete "
+                                    + localMarkers + " and repeat this command"));
+        }
     }
 
     private static void checkPinned(Deployment deployment, List<Node> nodes) {

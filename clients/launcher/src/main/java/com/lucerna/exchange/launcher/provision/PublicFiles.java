@@ -28,6 +28,19 @@ final class PublicFiles {
     private PublicFiles() {}
 
     static Map<String, String> readFiles(Path directory) {
+        Map<String, String> files = readAllFiles(directory);
+        listOrphanedMarkers(files).forEach(files::remove);
+        return files;
+    }
+
+    /** A failed 'upgrade retire' of an earlier release leaves a marker without a cluster, which must not retire a later one. */
+    private static List<String> listOrphanedMarkers(Map<String, String> files) {
+        return files.keySet().stream()
+                .filter(path -> path.endsWith(".retired") && !files.containsKey(path.replace(".retired", ".toml")))
+                .toList();
+    }
+
+    private static Map<String, String> readAllFiles(Path directory) {
         Map<String, String> files = new TreeMap<>();
         for (String prefix : List.of("", PinnedKeys.DIRECTORY_NAME + "/")) {
             if (Files.isDirectory(directory.resolve(prefix))) {
@@ -45,6 +58,7 @@ final class PublicFiles {
 
     /** Writes the pinned keys before the configuration that needs them, and skips files that are up to date. */
     static void writeFiles(Path directory, Map<String, String> files) {
+        listOrphanedMarkers(readAllFiles(directory)).forEach(path -> DurableFiles.deleteFile(directory.resolve(path)));
         Map<String, String> existing = readFiles(directory);
         files.entrySet().stream()
                 .filter(file -> !file.getValue().equals(existing.get(file.getKey())))

@@ -9,6 +9,10 @@ import com.lucerna.exchange.config.UserInputException;
 
 /** Refuses an outdated bundle that would undo a revocation, a restore or a rotation that its host knows of. */
 final class RollbackCheck {
+    static final String BACKUP_INSTRUCTION =
+            "An administrator's directory that was restored from a backup first needs the hosts' files:"
+                    + " see 'Replacing a host' in docs/deployment.md";
+
     private RollbackCheck() {}
 
     static void checkNoRollback(Deployment installed, Deployment merged) {
@@ -20,8 +24,9 @@ final class RollbackCheck {
             throw createRefusal("the restore with history_id=" + historyId
                     + ", whose history.toml the administrator's directory needs");
         }
-        if (SecretFingerprints.forApiSecrets(merged).readVersion()
-                < SecretFingerprints.forApiSecrets(installed).readVersion()) {
+        if (!SecretFingerprints.forApiSecrets(merged)
+                .readVersions()
+                .containsAll(SecretFingerprints.forApiSecrets(installed).readVersions())) {
             throw createRefusal("a change of the master secret");
         }
     }
@@ -33,6 +38,6 @@ final class RollbackCheck {
 
     private static UserInputException createRefusal(String change) {
         return new UserInputException("the bundle is older than this host's files, and would undo " + change
-                + "; ask the administrator to run 'lucerna bundle' for a current one");
+                + "; ask the administrator to run 'lucerna bundle' for a current one. " + BACKUP_INSTRUCTION);
     }
 }

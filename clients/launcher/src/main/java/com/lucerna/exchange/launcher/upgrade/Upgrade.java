@@ -102,13 +102,18 @@ public final class Upgrade {
         return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, provisioner);
     }
 
-    /** A cluster follows the one that was active at its creation, so one created during a handoff could never take over. */
-    private void checkNoHandoffPending(int activeGeneration) {
+    /** Returns the registry's pending generation, or else its confirmed one. */
+    int readAnnouncedGeneration() {
         ClusterHistory history = readHistory();
-        int nextGeneration = history.findPending()
+        return history.findPending()
                 .map(record -> record.announcement().cluster())
                 .orElseGet(history::getConfirmedCluster)
                 .generation();
+    }
+
+    /** A cluster follows the one that was active at its creation, so one created during a handoff could never take over. */
+    private void checkNoHandoffPending(int activeGeneration) {
+        int nextGeneration = readAnnouncedGeneration();
         if (nextGeneration > activeGeneration) {
             throw new UserInputException("the handoff to generation=" + nextGeneration
                     + " is announced; when 'lucerna upgrade status' shows COMPLETE, run 'lucerna upgrade retire' and"

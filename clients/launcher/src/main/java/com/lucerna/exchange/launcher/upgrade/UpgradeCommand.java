@@ -126,7 +126,7 @@ public final class UpgradeCommand implements Subcommand {
             @Parameters(paramLabel = "BUNDLE", description = "The bundle of any new operator.") Path bundleFile) {
         var upgrade = new Upgrade(attachCluster(deployment));
         ClusterConfig candidate = new BundleInstaller(deployment.getDirectory(), Bundle.readBundle(bundleFile))
-                .installSuccessor(fingerprint);
+                .installSuccessor(fingerprint, upgrade.readAnnouncedGeneration());
         System.out.println("approved announcement_id=" + upgrade.approveCandidate(candidate) + " generation="
                 + candidate.generation() + " rules_version=" + candidate.rulesVersion() + " hosts="
                 + candidate.operators().stream()

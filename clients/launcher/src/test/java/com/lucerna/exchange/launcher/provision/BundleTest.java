@@ -1,5 +1,7 @@
 package com.lucerna.exchange.launcher.provision;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -145,6 +147,134 @@ class BundleTest {
         assertOutdatedBundleIsRefused("master secret", () -> MasterSecrets.finishRotation(administrator));
     }
 
+    @Test
+    void rotationInARestoredAdministratorDirectoryRevivesNoRetiredSecret() throws IOException {
+        Deployment backup = copyAdministratorDirectory();
+        MasterSecrets.startRotation(administrator);
+        MasterSecrets.finishRotation(administrator);
+        installBundle("gateway-0");
+        List<byte[]> expectedSecrets = MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0");
+
+        administrator = backup;
+        MasterSecrets.startRotation(administrator);
+
+        assertThatThrownBy(() -> installBundle("gateway-0")).hasMessageContaining("master secret");
+        assertThat(MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0"))
+                .containsExactlyElementsOf(expectedSecrets);
+    }
+
+    @Test
+    void restoredAdministratorDirectoryWritesCurrentBundlesWithTheFilesOfTheHosts() throws IOException {
+        installBundle("gateway-0");
+        Deployment backup = copyAdministratorDirectory();
+        generateKeys("gateway-0", "gateway-0");
+        DeploymentBuilder.replaceKeys(administrator, List.of(Node.ofGateway(0)), provisioner);
+        MasterSecrets.startRotation(administrator);
+        MasterSecrets.finishRotation(administrator);
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 2, 2, 0, 0).saveHistory(administrator);
+        String expectedFingerprint = installBundle("gateway-0");
+        administrator = backup;
+        assertThatThrownBy(() -> installBundle("gateway-0")).hasMessageContaining("restored from a backup");
+
+        Deployment host = loadHost("gateway-0");
+        PublicFiles.writeFiles(backup.directory(), PublicFiles.readFiles(host.directory()));
+        Files.copy(host.getCertificateFile("gateway-0"), backup.getCertificateFile("gateway-0"), REPLACE_EXISTING);
+        Files.copy(
+                host.getKeys("gateway-0").getPublicKeysFile(),
+                backup.getKeys("gateway-0").getPublicKeysFile(),
+                REPLACE_EXISTING);
+        Files.copy(
+                host.getMasterSecretFile("gateway-0"),
+                backup.getMasterSecretFile(Deployment.ADMINISTRATOR_NAME),
+                REPLACE_EXISTING);
+
+        assertThat(installBundle("gateway-0")).isEqualTo(expectedFingerprint);
+    }
+
+    @Test
+    void hostMaySkipTheBundlesOfARotation() {
+        installBundle("gateway-0");
+        MasterSecrets.startRotation(administrator);
+        MasterSecrets.finishRotation(administrator);
+        MasterSecrets.startRotation(administrator);
+
+        installBundle("gateway-0");
+
+        assertThat(MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0"))
+                .containsExactlyElementsOf(MasterSecrets.readSecrets(administrator, Deployment.ADMINISTRATOR_NAME));
+    }
+
+    @Test
+    void retiredMarkerWithoutAClusterFileRetiresNoLaterCluster() throws IOException {
+        for (String nodeName : List.of("gateway-0", "operator-1-0")) {
+            installBundle(nodeName);
+            Files.writeString(loadHost(nodeName).getRetiredMarker(2), "");
+        }
+        addGeneration(2, GREEN_HOSTS);
+        String fingerprint = installBundle("operator-2-0");
+
+        installSuccessor(fingerprint, 1);
+        new LocalCluster(administrator, false).retireGeneration(1);
+
+        assertThat(installBundle("gateway-0")).isEqualTo(fingerprint);
+        assertThat(new LocalCluster(loadHost("gateway-0"), false).listGenerations())
+                .containsExactly(2);
+        assertThat(new LocalCluster(loadHost("operator-1-0"), false).listGenerations())
+                .containsExactly(1, 2);
+    }
+
+    @Test
+    void bundleThatReactivatesARetiredClusterNamesTheMarkerToDelete() throws IOException {
+        String expectedFingerprint = installBundle("gateway-0");
+        addGeneration(2, GREEN_HOSTS);
+        new LocalCluster(administrator, false).retireGeneration(1);
+        installBundle("gateway-0");
+        Files.delete(administrator.getRetiredMarker(1));
+        new LocalCluster(administrator, false).retireGeneration(2);
+        Path marker = loadHost("gateway-0").getRetiredMarker(1);
+
+        assertThatThrownBy(() -> installBundle("gateway-0"))
+                .isInstanceOf(UserInputException.class)
+                .hasMessageContaining("delete " + marker);
+
+        Files.delete(marker);
+        assertThat(installBundle("gateway-0")).isEqualTo(expectedFingerprint);
+    }
+
+    @Test
+    void repeatedApprovalTakesTheNewAddressesUntilTheClusterIsAnnounced() throws IOException {
+        installBundle("operator-1-0");
+        ClusterConfig original = addGeneration(2, GREEN_HOSTS);
+        String fingerprint = installBundle("operator-2-0");
+        installSuccessor(fingerprint, 1);
+        assertThat(installSuccessor(fingerprint, 2)).isEqualTo(original);
+        Path file = administrator.getClusterFile(2);
+        Files.writeString(file, Files.readString(file).replace("127.0.2.3", "127.0.2.4"));
+
+        assertThat(installSuccessor(fingerprint, 1)).isEqualTo(administrator.loadCluster(2));
+
+        administrator.saveCluster(original);
+        assertThatThrownBy(() -> installSuccessor(fingerprint, 2)).hasMessageContaining("already announced");
+        assertThat(loadHost("operator-1-0").loadCluster(2).getOperator(2).host())
+                .isEqualTo("127.0.2.4");
+    }
+
+    private ClusterConfig installSuccessor(String fingerprint, int announcedGeneration) {
+        return new BundleInstaller(directory.resolve("operator-1-0"), readBundle("operator-2-0"))
+                .installSuccessor(fingerprint, announcedGeneration);
+    }
+
+    private Deployment copyAdministratorDirectory() throws IOException {
+        Bundle.writeBundles(administrator);
+        Path backup = directory.resolve("backup");
+        try (Stream<Path> files = Files.walk(administrator.directory())) {
+            for (Path file : files.toList()) {
+                Files.copy(file, backup.resolve(administrator.directory().relativize(file)), COPY_ATTRIBUTES);
+            }
+        }
+        return Deployment.load(backup);
+    }
+
     private void assertOutdatedBundleIsRefused(String expectedMessage, Runnable change) {
         Path host = directory.resolve("operator-1-0");
         installBundle("operator-1-0");
@@ -216,10 +346,10 @@ class BundleTest {
         String forgedFingerprint = installBundle("operator-2-1");
 
         var approver = new BundleInstaller(directory.resolve("operator-1-0"), readBundle("operator-2-1"));
-        assertThatThrownBy(() -> approver.installSuccessor(forgedFingerprint))
+        assertThatThrownBy(() -> approver.installSuccessor(forgedFingerprint, 1))
                 .hasMessageContaining("do not have fingerprint");
         assertThat(loadHost("operator-1-0").listGenerations()).containsExactly(1);
-        assertThat(approver.installSuccessor(fingerprint)).isEqualTo(administrator.loadCluster(2));
+        assertThat(approver.installSuccessor(fingerprint, 1)).isEqualTo(administrator.loadCluster(2));
     }
 
     @Test
