@@ -33,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<Node, JavaLauncher> launchers = new ConcurrentHashMap<>();
     private volatile Function<Node, List<String>> extraOptions = _ -> List.of();
     private volatile boolean isCpuPlacementEnabled = true;
+    private volatile Duration archiveStartTimeout = START_TIMEOUT;
 
     /** Starts nothing yet. Unless {@code isDetached}, the servers that it starts die with this process. */
     public LocalCluster(Deployment deployment, boolean isDetached) {
@@ -45,6 +46,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Stops later servers from taking CPUs of their own and from touching their heap ahead, for a light load. */
     public LocalCluster disableCpuPlacement() {
         isCpuPlacementEnabled = false;
+        return this;
+    }
+
+    /** An archive answers only once it has opened its files, which takes longer the more history they hold. */
+    public LocalCluster setArchiveStartTimeout(Duration timeout) {
+        archiveStartTimeout = timeout;
         return this;
     }
 
@@ -155,7 +162,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Restarts those of {@code nodes} that run on this machine, one at a time, with {@code restart}, which waits until its server is ready. Those that are not
-     * ready go first, so that the last one that serves is never stopped.
+     * ready go first, so that the last one that serves is never stopped. Next are those with a replaced certificate, which are about to be cut off.
      */
     public void restartInTurn(List<Node> nodes, Consumer<Node> restart) {
         SettingsCheck.checkAllTables(deployment);
@@ -168,11 +175,18 @@ public final class LocalCluster implements AutoCloseable {
             Node next = remainingNodes.stream()
                     .filter(node -> !readyNodes.contains(node))
                     .findFirst()
+                    .or(() -> remainingNodes.stream()
+                            .filter(this::hasReplacedCertificate)
+                            .findFirst())
                     .orElse(remainingNodes.getFirst());
             restart.accept(next);
             remainingNodes.remove(next);
             restartedNodes.add(next);
         }
+    }
+
+    private boolean hasReplacedCertificate(Node node) {
+        return processes.isModifiedSinceStart(node, deployment.getCertificateFile(node.getName()));
     }
 
     /** Stops one server, starts it, and waits until it is ready. */
@@ -193,7 +207,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until the registry answers, operators have recovered and gateways accept logins. Fails if one exits. */
     public void waitUntilReady(List<Node> nodes) {
-        Waits.waitUntil("the servers are ready; see " + deployment.directory().resolve("logs"), START_TIMEOUT, () -> {
+        Duration timeout =
+                nodes.stream().anyMatch(node -> node.kind() == Node.Kind.ARCHIVE) ? archiveStartTimeout : START_TIMEOUT;
+        Waits.waitUntil("the servers are ready; see " + deployment.directory().resolve("logs"), timeout, () -> {
             nodes.forEach(this::checkRunning);
             return listReadyNodes(nodes, StatusClient.POLL_TIMEOUT).size() == nodes.size();
         });

@@ -47,6 +47,12 @@ final class ProcessTable {
         }
     }
 
+    /** Returns whether {@code file} was written after the last recorded start of {@code node}; false if either is missing. */
+    boolean isModifiedSinceStart(Node node, Path file) {
+        long startTimeMs = getPidFile(node).toFile().lastModified();
+        return startTimeMs != 0 && file.toFile().lastModified() > startTimeMs;
+    }
+
     /** A copy of a deployment directory has the original's pid files. */
     private boolean servesOtherDeployment(long pid) {
         Path process = Path.of("/proc", Long.toString(pid));

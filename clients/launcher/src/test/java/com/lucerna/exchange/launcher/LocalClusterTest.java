@@ -12,8 +12,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -59,6 +63,44 @@ class LocalClusterTest {
         } finally {
             slowGateway.stop(0);
         }
+    }
+
+    @Test
+    void restartsAGatewayWithAReplacedCertificateFirstAlthoughItIsStillReady(@TempDir Path directory)
+            throws IOException {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 2, 1, 60_000));
+        List<Node> gateways = Node.listGateways(deployment);
+        List<HttpServer> servers = new ArrayList<>();
+        try {
+            for (Node gateway : gateways) {
+                servers.add(startStatusServer(deployment, gateway, "{\"ready\":true}", Duration.ZERO));
+                new ProcessTable(deployment).recordProcess(gateway, ProcessHandle.current());
+            }
+            Files.setLastModifiedTime(
+                    deployment.getCertificateFile("gateway-1"),
+                    FileTime.from(Instant.now().plusSeconds(60)));
+
+            assertThatThrownBy(() -> new LocalCluster(deployment, /* isDetached= */ false)
+                            .restartInTurn(gateways, node -> {
+                                throw new IllegalStateException("first=" + node.getName());
+                            }))
+                    .hasMessage("first=gateway-1");
+        } finally {
+            servers.forEach(server -> server.stop(0));
+        }
+    }
+
+    @Test
+    void waitsForAnArchiveUntilTheConfiguredTimeout(@TempDir Path directory) {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        Node archive = Node.ofArchive(DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK));
+        new ProcessTable(deployment).recordProcess(archive, ProcessHandle.current());
+        LocalCluster cluster =
+                new LocalCluster(deployment, /* isDetached= */ false).setArchiveStartTimeout(Duration.ZERO);
+
+        assertThatThrownBy(() -> cluster.waitUntilReady(List.of(archive))).hasMessageContaining("timed out after 0 s");
     }
 
     @Test

@@ -42,7 +42,7 @@ public final class UpgradeCommand implements Subcommand {
             @Mixin BuildOptions build,
             @Option(names = "--timeout-s", paramLabel = "SECONDS", defaultValue = "7200") long timeoutS)
             throws InterruptedException {
-        LocalCluster cluster = attachCluster(deployment);
+        LocalCluster cluster = attachCluster(deployment).setArchiveStartTimeout(Duration.ofSeconds(timeoutS));
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
                 .upgradeOperators(
                         build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
