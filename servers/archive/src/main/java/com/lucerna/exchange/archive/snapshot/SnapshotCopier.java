@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Downloads the snapshot of the latest registered checkpoint when one is due, and deletes what has expired. */
+/**
+ * Downloads the snapshot of the latest registered checkpoint when one is due, and deletes what has expired. After a hole it
+ * first tries the previous checkpoint, because the history resumes only at a snapshot.
+ */
 public final class SnapshotCopier implements Agent {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCopier.class);
     private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private record Transfer(SnapshotDownload download, SnapshotWriter writer, long epoch) {}
+    private record Transfer(SnapshotDownload download, SnapshotWriter writer, long epoch, boolean isLatest) {}
 
     private final SnapshotCatalog catalog;
     private final ArchivedLog log;
@@ -37,6 +40,10 @@ public final class SnapshotCopier implements Agent {
     private @Nullable Transfer transfer;
     private long nextCheckNs;
     private int failureCount;
+
+    /** The failed downloads of a previous checkpoint. They raise no alarm, since operators may have deleted its snapshot. */
+    private int previousFailureCount;
+
     private volatile @Nullable String alarm;
 
     public SnapshotCopier(
@@ -70,11 +77,23 @@ public final class SnapshotCopier implements Agent {
         } else if (clock.nanoTime() - nextCheckNs >= 0) {
             nextCheckNs = clock.nanoTime() + CHECK_INTERVAL_NS;
             CheckpointCertificate certificate = clusters.getLatestCertificate();
-            if (certificate != null && isSnapshotDue(certificate.checkpoint())) {
-                startTransfer(certificate);
+            CheckpointCertificate previous = clusters.getPreviousCertificate();
+            if (previous != null && isPreviousSnapshotDue(previous.checkpoint())) {
+                startTransfer(previous, /* isLatest= */ false);
+            } else if (certificate != null && isSnapshotDue(certificate.checkpoint())) {
+                startTransfer(certificate, /* isLatest= */ true);
             }
         }
         return workCount;
+    }
+
+    private boolean isPreviousSnapshotDue(Checkpoint previous) {
+        List<LogRange> ranges = log.listRanges();
+        return ranges.size() > 1
+                && previousFailureCount < ClusterDescription.MAX_MEMBER_COUNT
+                && ranges.getLast().isContinuationOf(previous.inputPosition())
+                && catalog.listSnapshots().stream()
+                        .noneMatch(snapshot -> ranges.getLast().isContinuationOf(snapshot.getPosition()));
     }
 
     private boolean isSnapshotDue(Checkpoint latest) {
@@ -94,7 +113,7 @@ public final class SnapshotCopier implements Agent {
                                 >= TimeUnit.SECONDS.toMillis(settings.snapshotIntervalS()));
     }
 
-    private void startTransfer(CheckpointCertificate certificate) throws IOException {
+    private void startTransfer(CheckpointCertificate certificate, boolean isLatest) throws IOException {
         Checkpoint checkpoint = certificate.checkpoint();
         List<ClusterMember> members = clusters.listClustersFrom(checkpoint.generation()).stream()
                 .flatMap(cluster -> cluster.members().stream())
@@ -103,12 +122,12 @@ public final class SnapshotCopier implements Agent {
             var writer = new SnapshotWriter(catalog, certificate);
             var download = new SnapshotDownload(
                     network,
-                    members.get(failureCount % members.size()),
+                    members.get((isLatest ? failureCount : previousFailureCount) % members.size()),
                     checkpoint,
                     clock,
                     settings.downloadMibPerSecond(),
                     writer);
-            transfer = new Transfer(download, writer, checkpoint.epoch());
+            transfer = new Transfer(download, writer, checkpoint.epoch(), isLatest);
         }
     }
 
@@ -120,12 +139,18 @@ public final class SnapshotCopier implements Agent {
         }
         current.writer().close();
         transfer = null;
+        if (failure != null && !current.isLatest()) {
+            LOGGER.info("cannot download the snapshot of the previous epoch={}: {}", current.epoch(), failure);
+            previousFailureCount++;
+            return;
+        }
         failureCount = failure == null ? 0 : failureCount + 1;
         alarm = failureCount > ClusterDescription.MAX_MEMBER_COUNT
                 ? "The snapshot of epoch=" + current.epoch() + " cannot be stored: " + failure
                 : null;
         if (failure == null) {
             LOGGER.info("stored the snapshot of epoch={}", current.epoch());
+            previousFailureCount = 0;
             deleteExpiredFiles();
         }
     }

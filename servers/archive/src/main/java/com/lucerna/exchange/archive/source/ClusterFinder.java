@@ -25,11 +25,15 @@ import org.slf4j.LoggerFactory;
 public final class ClusterFinder {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFinder.class);
 
+    /** The number of epochs that are searched for the previous checkpoint, since an epoch may stay uncertified. */
+    private static final int PREVIOUS_EPOCH_COUNT = 16;
+
     private final Deployment deployment;
     private final Registry registry;
     private List<ClusterRecord> records = List.of();
     private volatile NavigableMap<Integer, ClusterDescription> clusters = new TreeMap<>();
     private volatile @Nullable CheckpointCertificate latestCertificate;
+    private volatile @Nullable CheckpointCertificate previousCertificate;
     private volatile long historyId;
     private final Map<Integer, Integer> sourceGenerations = new ConcurrentHashMap<>();
 
@@ -43,7 +47,7 @@ public final class ClusterFinder {
     public void refreshClusters() {
         try {
             records = registry.getClusters().records();
-            latestCertificate = registry.findLatestCheckpoint().orElse(null);
+            refreshCertificates();
         } catch (RegistryException e) {
             LOGGER.debug("keeping the last known clusters: {}", e.getMessage());
         }
@@ -70,6 +74,23 @@ public final class ClusterFinder {
         clusters = found;
     }
 
+    private void refreshCertificates() {
+        CheckpointCertificate known = latestCertificate;
+        CheckpointCertificate latest = registry.findLatestCheckpoint().orElse(null);
+        if (latest != null && (known == null || !latest.checkpoint().equals(known.checkpoint()))) {
+            long epoch = latest.checkpoint().epoch();
+            previousCertificate =
+                    registry
+                            .getCheckpoints(Math.max(0, epoch - 1 - PREVIOUS_EPOCH_COUNT), PREVIOUS_EPOCH_COUNT)
+                            .reversed()
+                            .stream()
+                            .filter(certificate -> certificate.checkpoint().epoch() < epoch)
+                            .findFirst()
+                            .orElse(null);
+        }
+        latestCertificate = latest;
+    }
+
     Registry getRegistry() {
         return registry;
     }
@@ -89,5 +110,10 @@ public final class ClusterFinder {
 
     public @Nullable CheckpointCertificate getLatestCertificate() {
         return latestCertificate;
+    }
+
+    /** Returns the registered checkpoint before the latest, whose snapshot is the oldest that operators normally hold. */
+    public @Nullable CheckpointCertificate getPreviousCertificate() {
+        return previousCertificate;
     }
 }

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 final class EntryMerger {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryMerger.class);
 
+    /** Operators that prune faster than a bisection completes would otherwise make it repeat forever. */
+    private static final int MAX_BISECTION_COUNT = 4;
+
     private final ArchivedLog log;
     private final LogWriter writer;
     private final HistoryCheck history;
@@ -39,8 +42,14 @@ final class EntryMerger {
 
     private long searchDistance;
 
-    /** The position that follows a hole, or 0. */
+    /** The position that follows a hole, or 0. During a bisection, it is the upper bound of that position. */
     private long resumePosition;
+
+    /** The highest position that a bisection has found pruned on every operator, or 0. */
+    private long prunedPosition;
+
+    /** The number of bisections since the last appended entry. */
+    private int bisectionCount;
 
     private boolean isPrefixCommon;
 
@@ -63,10 +72,19 @@ final class EntryMerger {
             return Math.max(unavailablePosition + 1, conflictPosition - searchDistance);
         }
         if (resumePosition != 0 && !history.isReplaced()) {
-            return resumePosition;
+            return isBisecting() ? Math.min(getProbePosition(), verifiedPosition) : resumePosition;
         }
         long lastPosition = repairPosition != 0 ? repairPosition - 1 : log.getLastPosition();
         return Math.max(1, Math.min(lastPosition, verifiedPosition));
+    }
+
+    /** Returns whether streams only probe for the first position that any operator holds after a hole. */
+    private boolean isBisecting() {
+        return prunedPosition != 0 && prunedPosition + 1 < resumePosition;
+    }
+
+    private long getProbePosition() {
+        return (prunedPosition + resumePosition) / 2;
     }
 
     void startStream() {
@@ -106,6 +124,7 @@ final class EntryMerger {
             return false;
         }
         resumePosition = answer.getAsLong() + 1;
+        prunedPosition = 0;
         if (resumePosition <= log.getLastPosition()) {
             abandonEntries(resumePosition);
         }
@@ -142,6 +161,12 @@ final class EntryMerger {
     /** Takes the stream's next entry, and returns false if a new stream must start. */
     boolean mergeEntry(LogEntry entry) throws IOException {
         long position = entry.getPosition();
+        if (isBisecting() && position > log.getLastPosition() + 1) {
+            resumePosition = position;
+            // An operator that was unreachable may hold positions that the others have pruned.
+            prunedPosition = position > prunedPosition ? prunedPosition : log.getLastPosition();
+            return false;
+        }
         if (position == repairPosition) {
             abandonEntries(position);
         } else if (position <= log.getLastPosition()) {
@@ -162,18 +187,28 @@ final class EntryMerger {
         if (history.isReplaced()) {
             history.markFollowed();
         }
+        if (position > log.getLastPosition() + 1) {
+            LOGGER.warn(
+                    "no operator holds position={}; the archive continues at position={}",
+                    log.getLastPosition() + 1,
+                    position);
+        }
         writer.appendEntry(entry);
         cursor.close();
         conflictPosition = 0;
         unavailablePosition = 0;
         resumePosition = 0;
+        prunedPosition = 0;
+        bisectionCount = 0;
         return true;
     }
 
     /**
-     * Reacts to {@code position} being pruned on every operator. The snapshot at {@code checkpointPosition} ends a hole.
+     * Reacts to {@code position} being pruned on every operator. An empty archive starts after {@code
+     * checkpointPosition}, because earlier entries may be pruned during the copy. Any other archive has a hole, and bisects
+     * the positions up to there for the first that an operator holds.
      *
-     * @param owedPosition the first position that the operators keep for the archives. It ends a hole if it is earlier,
+     * @param owedPosition the first position that the operators keep for the archives. It bounds a hole if it is earlier,
      *     because they count no archive that lacks it.
      */
     void skipPrunedPosition(long position, long checkpointPosition, long owedPosition) {
@@ -185,11 +220,12 @@ final class EntryMerger {
             unconfirmedPosition = conflictPosition != 0 ? conflictPosition - 1 : log.getLastPosition();
         } else if (repairPosition != 0) {
             endRepair();
+        } else if (isBisecting()) {
+            prunedPosition = getProbePosition();
         } else if (checkpointPosition >= position) {
             boolean isOwed = log.getLastPosition() > 0 && owedPosition > position;
             resumePosition = isOwed ? Math.min(owedPosition, checkpointPosition + 1) : checkpointPosition + 1;
-            LOGGER.warn(
-                    "no operator holds position={}; the archive continues at position={}", position, resumePosition);
+            prunedPosition = log.getLastPosition() > 0 && ++bisectionCount <= MAX_BISECTION_COUNT ? position : 0;
         }
     }
 

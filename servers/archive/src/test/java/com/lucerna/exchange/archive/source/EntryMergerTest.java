@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.archive.log.TestEntries;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,17 +48,16 @@ class EntryMergerTest {
 
     /** The cluster has pruned through position 105, and its latest checkpoint is at position 115. */
     @ParameterizedTest(name = "owedPosition={0}")
-    @CsvSource({"108, 7", "103, 15", "119, 15"})
-    void continuesWithTheEntriesThatTheOperatorsKeepForIt(long firstOwedPosition, int missingCount) throws IOException {
+    @ValueSource(longs = {0, 106, 108, 119})
+    void continuesWithTheEntriesThatTheOperatorsKeepForIt(long firstOwedPosition) throws IOException {
         owedPosition = firstOwedPosition;
         latestCheckpointPosition = 115;
 
-        assertThat(Collections.frequency(followCluster(101, 105), 0L)).isEqualTo(missingCount);
+        assertThat(Collections.frequency(followCluster(101, 105), 0L)).isEqualTo(5);
     }
 
     /** The operators that held the first owed entries have been stopped. */
     @Test
-    @ExpectedFailure(bug = "third-archive-01", message = "the entries that the archive lacks")
     void skipsOnlyTheEntriesThatNoOperatorHolds() throws IOException {
         owedPosition = 103;
         latestCheckpointPosition = 115;
@@ -67,6 +65,27 @@ class EntryMergerTest {
         assertThat(Collections.frequency(followCluster(101, 105), 0L))
                 .as("the entries that the archive lacks")
                 .isEqualTo(5);
+    }
+
+    /** Each refusal comes 1,000 positions of pruning later, so no bisection ends at a position that is still held. */
+    @Test
+    void resumesAfterTheCheckpointIfPruningOutrunsEveryBisection() throws IOException {
+        var log = new ArchivedLog(directory);
+        try (var writer = new LogWriter(log, 600, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, 100);
+            var merger = new EntryMerger(log, writer, createHistoryCheck(101, 0));
+            long prunedPosition = 1_000;
+            for (int streamCount = 0; streamCount < 100 && log.getLastPosition() == 100; streamCount++) {
+                long position = merger.getStartPosition(prunedPosition + 1_000);
+                if (position <= prunedPosition) {
+                    prunedPosition += 1_000;
+                    merger.skipPrunedPosition(position, prunedPosition, 0);
+                } else {
+                    merger.mergeEntry(TestEntries.createEntry(position, 1));
+                }
+            }
+            assertThat(log.getLastPosition()).isEqualTo(prunedPosition + 1);
+        }
     }
 
     /** The last registered checkpoint that both histories share is at position 30. */
