@@ -39,3 +39,7 @@ the peer always wins 115, the peer never wins 158, and any old hole is excused 3
 
 The model excludes no fault, but has two outcomes that the manual names. An archive may count after losing entries that it had stored, as when it has run on an empty mount point that
 got every entry. If every disk that held an unarchived entry is emptied in turn, the operators wait until a declaration. An earlier version avoided those two faults instead, which an independent model reviewer rejected.
+Each seed ends in two ways: a repaired archive must count without a declaration, and any archive after one.
+
+Each seed also runs with archives that resume at the oldest held entry ([third-archive-01](bugs/third-archive-01-archive-skips-kept-entries.md)). Of 20,000 such seeds, 3766 and 13880 fail the model's check of a prune. In both traces a running
+archive holds the pruned entry, and the other archive is no more complete. The model's exception for two incomplete archives reads only their volumes, and one of them ran on its mount point. The check was left as it is.

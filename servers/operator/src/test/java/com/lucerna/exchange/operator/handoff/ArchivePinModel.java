@@ -69,6 +69,7 @@ final class ArchivePinModel {
     private final int seed;
     private final SplittableRandom random;
     private final boolean allowsDeclarations;
+    private final boolean findsOldestEntry;
     private final List<Archive> archives = List.of(new Archive(0), new Archive(1));
 
     /** The entries that have been in an archive which starts early enough, and lacks only entries that are given up or that it once held, unless each has a hole. */
@@ -85,7 +86,8 @@ final class ArchivePinModel {
     /** The latest start of an archive that an operator took for the first after a declaration. */
     private int allowedFirstPosition = 1;
 
-    ArchivePinModel(int seed) {
+    ArchivePinModel(int seed, boolean findsOldestEntry) {
+        this.findsOldestEntry = findsOldestEntry;
         this.seed = seed;
         random = new SplittableRandom(seed);
         allowsDeclarations = seed % 2 == 0;
@@ -220,12 +222,13 @@ final class ArchivePinModel {
         return operators.stream().filter(each -> each.pin != null).count() >= 2;
     }
 
-    /** An archive whose last entry no running operator holds continues after the latest checkpoint. */
+    /** An archive whose last entry no running operator holds continues after the latest checkpoint or, with {@link #findsOldestEntry} and unless it is empty, at the oldest held entry. */
     private void copyEntries(Archive archive) {
         if (archive.isRunning && hasMajority()) {
             int last = archive.getLastPosition();
             boolean isHeld = findHeldPosition() < Math.max(1, last);
-            int first = isHeld ? last + 1 : Math.max(last, getCheckpointPosition()) + 1;
+            int prunedPosition = findsOldestEntry && last > 0 ? findHeldPosition() : getCheckpointPosition();
+            int first = isHeld ? last + 1 : Math.max(last, prunedPosition) + 1;
             archive.getEntries().set(first, Math.max(first, lastPosition + 1 - random.nextInt(3)));
         }
     }
@@ -298,23 +301,36 @@ final class ArchivePinModel {
     }
 
     /**
-     * Starts all operators, and one archive with the entries that have been in any that counted. Only one operator hears it.
-     * It gets the rest from the other archive and the operators, and keeps the holes that were given up. It must count without a further declaration.
+     * The repaired archive has holes where the history was given up and no operator holds it, and must count without a
+     * further declaration.
      */
     void assertPrunesAfterRepair() {
-        operators.forEach(this::startOperator);
-        Archive complete = archives.getFirst();
-        complete.isRunning = true;
-        complete.mountPoint = null;
+        Archive complete = startOperatorsAndArchive();
         complete.volume.or(countedEntries);
-        complete.volume.or(archives.getLast().volume);
-        complete.volume.set(findHeldPosition() + 1, lastPosition + 1);
-        int missingPosition = complete.volume.nextClearBit(declaredPosition + 1);
-        if (missingPosition <= lastPosition) {
-            // Every disk that held this entry was emptied in turn, so only a declaration ends the wait.
-            sampleState(operators.getFirst(), operators.getFirst().pin);
-            operators.getFirst().pin.declareArchivesLost();
-        }
+        complete.volume.set(Math.min(declaredPosition, findHeldPosition()) + 1, lastPosition + 1);
+        assertPrunesBehind(complete);
+    }
+
+    /** The archive gets only the entries that operators hold, and must count after one declaration, whatever it lacks. */
+    void assertPrunesAfterDeclaration() {
+        Archive archive = startOperatorsAndArchive();
+        archive.volume.set(findHeldPosition() + 1, lastPosition + 1);
+        sampleState(operators.getFirst(), operators.getFirst().pin);
+        operators.getFirst().pin.declareArchivesLost();
+        assertPrunesBehind(archive);
+    }
+
+    /** Starts all operators, and returns one archive that runs on its volume. */
+    private Archive startOperatorsAndArchive() {
+        operators.forEach(this::startOperator);
+        Archive archive = archives.getFirst();
+        archive.isRunning = true;
+        archive.mountPoint = null;
+        return archive;
+    }
+
+    /** Only one operator gets the reports of {@code complete}, and all must prune within three epochs. */
+    private void assertPrunesBehind(Archive complete) {
         int repairPosition = lastPosition;
         List<Integer> basePositions = new ArrayList<>();
         for (int step = 0; step < 3 * EPOCH_LENGTH; step++) {
