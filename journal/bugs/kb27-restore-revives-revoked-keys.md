@@ -23,7 +23,12 @@ on its host that reaches beyond the source (`LostKeyChanges`). A file of pending
 acknowledgment, and be lost with the same disk as the log.
 
 **What remains.** If the registry was down and every log that holds the revocation is lost too, the surviving disks are as if it had never been made, like those after
-every other lost entry. Only refusing revocations while the registry is down would prevent that, and a leaked key would then keep working. The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
+every other lost entry. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.
+A copy on a further disk, such as a gateway's, would narrow the case to the loss of that disk too, and was not built. Refusing revocations while the registry is down would keep a leaked key working.
+The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
+
+**Failed attempt.** To refuse both, `restore` was made to rotate and retire the master secret. On real processes the revoked key then got `BAD_PROOF`, but so did the key of a trader who had revoked nothing.
+And the expected failure remained: the revoked id is still valid, so its new secret works, and the administrator, who must now send every trader a new secret, has no record of which to leave out. The change was undone.
 
 **Cost.** Two routes and two tables, whose rows an earlier registry cannot replay. One journal entry for each batch of key changes. After a restore
 of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start. `restore` replays one more log for each that is longer than its source.
