@@ -23,5 +23,13 @@ named the gap, and the operators went on counting the archive, also with a longe
 `index-checkpoints/` loses history ([kb10](bugs/kb10-history-lost-in-long-archive-outage.md)). A hole now takes the administrator's declaration, damage, or a second archive that was down, and is reported as a gap.
 A clock that is ahead deletes no file, because the log time must have expired too. It can delete index rows, which reads report as a gap, and a rebuild restores them.
 
-**No checkpoint or alarm follows the replay of a peer's entries** ([core-09](bugs/core-09-missing-oldest-segment.md)). An independent model tester read this in the code, and it was not reproduced. The operator stores
+**No checkpoint or alarm follows the replay of a peer's entries** ([core-09](bugs/core-09-missing-oldest-segment.md)). An independent model tester read this in the code, and
+`MissingStateTest.onlyRunningFollowerReplaysTheLeadersEntriesFromACheckpointAndSignsTheNext` shows it. The operator stores
 none of those entries, so until the next scheduled checkpoint a restart repeats the replay and needs that peer again. The start logs an error if it has an earlier snapshot, and a missing state raises its alarm after 5 s.
+It was not changed: the scheduled checkpoint ends that state within one epoch, and a loss in that time needs the loss of a second disk.
+
+**Two archives that return in turn resume at different positions.** The later one skipped entries that operators held, which was [third-archive-01](bugs/third-archive-01-archive-skips-kept-entries.md). They now differ only by
+entries that were pruned between their returns. The later one then does lack entries that the other has, so it must not count (`ArchiveCoverageTest.archiveWithAnEarlierHoleDisplacesOneWithALaterHole`).
+
+**An operator's restart keeps a replaced archive listed for one more epoch** is intended (`ArchiveCoverageTest.restartDoesNotForgetAStoppedCompleteArchive`). A start does not know which archives reported in
+that epoch, and forgetting a complete one would let one with a hole count. The list matters only if the remaining archive loses a block in that epoch. The operators then wait, with their alarm, until a declaration.

@@ -24,7 +24,12 @@ results and heartbeats waited behind them, a cancel expired, and the session dro
 256 MiB that an operator holds. Released SDKs do not, and a gateway cannot tell them apart, so a longer replay needs a request of its own in the protocol.
 
 **Why `FILLS` stays open.** A shard resumes the fills by input position, which only the claim of a whole link advances, and it moves a subscriber to the live link at the first claim. A paused
-replay of fills would restart from its beginning each time. That needs a position for each stream in the link's protocol, which was not attempted. The archive has all fills.
+replay of fills would restart from its beginning each time. That needs a position for each stream in the link's protocol. The archive has all fills.
+
+**An attempt for `FILLS`, undone.** Operators sent the fills in chunks too, and a shard paused a slow reader, requested the replay again and skipped as many fills as it had sent. On real processes one
+reader got all 400,000 fills with no gap or reconnect. Another, which took 1 ms for each, kept its connection for the 15 s that it ran, and its reads took at most 154 ms. Three defects remain, which were read in the
+code and not run. Readers of one shard share a replay that starts at their lowest position, so the count can skip fills silently. A released gateway does not pause, and a released SDK does not read
+ahead. With either, a slow reader loses its connection and resumes from the same position again and again, where it now gets a gap and continues.
 
 **Cost.** 8 bytes for each stream, and a counter for each record. A live subscriber is not paused: if a change of source replays more than 16 MiB faster than it reads, it is closed as a slow reader, and resumes
 without a gap. A gateway of an earlier release does the same to any long replay.
