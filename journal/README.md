@@ -1,7 +1,7 @@
 # Journal
 
 The files in this directory record design decisions. `bugs/` has one file for each bug: who found it, its cause, the fix with its
-cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-` names a bug that was found while the others were being fixed.
+cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-` or `lead-` names a bug that was found while the others were being fixed.
 
 | Id | State | Bug |
 | --- | --- | --- |
@@ -29,10 +29,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [review-02-false-claim-after-recovery](bugs/review-02-false-claim-after-recovery.md) | open | A gateway's false report of the announced generation retires an operator |
 | [stall-five-operators](bugs/stall-five-operators.md) | open | With five operators, one load thread fell 40 to 49 s behind |
 | [stall-reconnect-storm](bugs/stall-reconnect-storm.md) | open | Refusals and a late answer when most clients reconnect at once |
-| [third-archive-01](bugs/third-archive-01-archive-skips-kept-entries.md) | open | An archive with a hole also skips the entries that operators keep for it, and never counts |
-| [third-final-01](bugs/third-final-01-rolling-restart-confirms-step.md) | open | A rolling restart confirms a clock step at once if the peers' clocks disagree |
 | [x6-silent-gateway](bugs/x6-silent-gateway.md) | open | Cancel-on-disconnect fires up to 5 s late after a gateway's death |
-| [new-history-03](bugs/new-history-03-ccxt-pagination-and-fees.md) | no bug | CCXT's paginated `fetchLedger` is short, and `fetchTradingFees` throws |
 | [clients-01](bugs/clients-01-subscribe-corrupts-watched-book.md) | fixed | Subscribe beside watchBook loses events |
 | [clients-02](bugs/clients-02-stream-confirmed-early.md) | fixed | A WebSocket stream misses its first events |
 | [clients-03](bugs/clients-03-json-null-parameter.md) | fixed | A JSON null becomes the client order id "null" |
@@ -151,6 +148,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [kb31](bugs/kb31-features-untested-under-faults.md) | fixed | Several features never ran under faults of real processes |
 | [lead-abort-without-mirror](bugs/lead-abort-without-mirror.md) | fixed | `upgrade abort` reports a failure while only the mirror is down |
 | [lead-accept-loss-drops-revoked-keys](bugs/lead-accept-loss-drops-revoked-keys.md) | fixed | `registry --accept-loss` forgets revoked keys |
+| [lead-approval-keeps-old-addresses](bugs/lead-approval-keeps-old-addresses.md) | fixed | A repeated approval signs the old addresses |
 | [lead-archived-position-after-rollback](bugs/lead-archived-position-after-rollback.md) | fixed | A position of a replaced history releases new entries |
 | [lead-concurrent-close](bugs/lead-concurrent-close.md) | fixed | `close()` throws when two threads call it |
 | [lead-diff-ignores-damage](bugs/lead-diff-ignores-damage.md) | fixed | `diff` exits with 0 on damaged data |
@@ -171,9 +169,12 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [lead-recovering-operator-raises-archive-alarm](bugs/lead-recovering-operator-raises-archive-alarm.md) | fixed | An operator without peers says that no archive has its entries |
 | [lead-reduced-window](bugs/lead-reduced-window-stops-sessions.md) | fixed | A session stops while 2^27 results are stored |
 | [lead-refused-receipt-ignored](bugs/lead-refused-receipt-ignored.md) | fixed | An operator ignores every refusal of its receipt |
+| [lead-restart-after-replaced-certificate](bugs/lead-restart-after-replaced-certificate.md) | fixed | A rolling restart stops the only gateway with a valid certificate |
 | [lead-restart-confirms-step](bugs/lead-restart-confirms-clock-step.md) | fixed | A rolling restart confirms a step of the clocks early |
 | [lead-restore-from-abandoned-history](bugs/lead-restore-from-abandoned-history.md) | fixed | `restore` accepts a source that the registry contradicts |
+| [lead-restored-administrator-directory](bugs/lead-restored-administrator-directory.md) | fixed | A restored administrator's directory blocks bundles, or revives a retired secret |
 | [lead-retire-before-archive-alarm](bugs/lead-retire-before-archive-alarm.md) | fixed | `upgrade retire` stops a cluster whose last entries no archive has |
+| [lead-retired-marker-on-a-host](bugs/lead-retired-marker-on-a-host.md) | fixed | A host is left without a live cluster |
 | [lead-scattered-ids](bugs/lead-scattered-account-ids.md) | fixed | Scattered account ids take memory that is not metered |
 | [lead-signature-encoding](bugs/lead-signature-encoding.md) | fixed | Binance's SDK gets -1022 for some client order ids |
 | [lead-snapshot-volume](bugs/lead-snapshot-volume-errors.md) | fixed | An unreadable snapshot file prevents a start, and a failed write hides a forged checkpoint |
@@ -182,6 +183,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [lead-tier-order](bugs/lead-tier-order.md) | fixed | `admin set-market` rejects `--tier` options that are out of order |
 | [lead-unequal-fingerprints](bugs/lead-unequal-fingerprints.md) | fixed | Hosts compute different fingerprints during an upgrade, and after an aborted one |
 | [lead-unreported-logout](bugs/lead-unreported-logout.md) | fixed | `close()` can lose the account's orders without a notice |
+| [lead-upgrade-run-archive-timeout](bugs/lead-upgrade-run-archive-timeout.md) | fixed | A slow archive ends `upgrade run` halfway |
 | [leads-clients](bugs/leads-clients.md) | fixed | The testers' leads in the SDK, the gateway and the web API's streams |
 | [ledger-01](bugs/ledger-01-archive-keeps-abandoned-history.md) | fixed | An archive that returns late after a restore serves the abandoned history |
 | [ledger-02](bugs/ledger-02-newest-first-read-skips-fee.md) | fixed | A newest-first ledger read skips a fee |
@@ -214,6 +216,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [new-handoff-03](bugs/new-handoff-03-cut-link-and-slow-disk.md) | fixed | A cut link and a slow disk on the third operator depose every leader |
 | [new-history-01](bugs/new-history-01-false-gaps.md) | fixed | False and hidden gaps |
 | [new-history-02](bugs/new-history-02-empty-statement-with-retention.md) | fixed | A statement without a balance exits with 0 |
+| [new-history-03](bugs/new-history-03-ccxt-pagination-and-fees.md) | no bug | CCXT's paginated `fetchLedger` is short, and `fetchTradingFees` throws |
 | [new-history-04](bugs/new-history-04-damaged-snapshot-time.md) | fixed | A damaged time in a snapshot's header deletes the archive's log |
 | [new-history-05](bugs/new-history-05-damaged-index-without-alarm.md) | fixed | A damaged index file fails reads without an alarm |
 | [new-money-01](bugs/new-money-01-several-positions-cannot-close.md) | fixed | A solvent account with several positions cannot close any of them |
@@ -300,6 +303,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [review-08](bugs/review-08-joining-archive-runs-out-of-heap.md) | fixed | An archive that joins millions of accounts runs out of heap |
 | [review-09](bugs/review-09-smaller-archive-faults.md) | fixed | Four smaller faults in the archive |
 | [stall-feed-check-skipped](bugs/stall-feed-check-skipped.md) | fixed | One gap in the feed ends the bench's comparison of all markets |
+| [third-archive-01](bugs/third-archive-01-archive-skips-kept-entries.md) | fixed | An archive with a hole also skips the entries that operators keep for it, and never counts |
 | [third-archive-02](bugs/third-archive-02-replaced-archive-stays-listed.md) | fixed | A replaced archive stays listed as complete, so one damaged block of the other stops trading |
 | [third-archive-03](bugs/third-archive-03-archive-with-later-hole-counts.md) | fixed | If the best archive has a hole, a worse one can count for good |
 | [third-client-01](bugs/third-client-01-busy-thread-starves-account-events.md) | fixed | Account events fall behind if the SDK's thread has other work |
@@ -308,10 +312,13 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-` or `lead-`
 | [third-engine-02](bugs/third-engine-02-ready-during-a-clock-step.md) | fixed | Green is ready while its wrong clocks count as an unconfirmed step |
 | [third-engine-03](bugs/third-engine-03-late-disconnect-cancels-long-after-login.md) | fixed | A late disconnect cancels a connected client's orders 30 s after its login |
 | [third-engine-04](bugs/third-engine-04-restart-adopts-minority-clock.md) | fixed | With five operators, a restart makes two slow clocks the majority |
+| [third-final-01](bugs/third-final-01-rolling-restart-confirms-step.md) | fixed | A rolling restart confirms a clock step at once if the peers' clocks disagree |
 | [third-gateway-01](bugs/third-gateway-01-slow-disk-starts-no-grace.md) | fixed | A gateway whose syncs take about 1 s answers nobody, looks healthy, and starts no grace period |
 | [third-gateway-02](bugs/third-gateway-02-slow-disk-silences-feeds.md) | fixed | With a slow gateway disk, feeds stop without a notice |
 | [third-gateway-03](bugs/third-gateway-03-disk-stall-splits-outage.md) | fixed | The first 800 ms of a gateway's disk stall count as service |
 | [third-gateway-04](bugs/third-gateway-04-running-gateway-counts-as-stopped.md) | fixed | A disk stall or a one-way cut of 2.2 s cancels the orders of connected makers |
+| [third-last-01](bugs/third-last-01-reads-wait-behind-a-transfer.md) | fixed | The registry's reads wait behind a transfer |
+| [third-last-02](bugs/third-last-02-restart-adopts-fast-clock.md) | fixed | A restart during a clock step makes one fast clock the median |
 | [third-late-01](bugs/third-late-01-restart-forgets-stopped-archive.md) | fixed | After a restart, the operators forget a stopped complete archive |
 | [third-late-02](bugs/third-late-02-haircut-between-settlements.md) | fixed | The runbook for a new exchange exports a balance less a needless haircut |
 | [third-money-01](bugs/third-money-01-ccxt-reports-unfilled-stop-as-filled.md) | fixed | CCXT reports a stop that traded nothing as filled |

@@ -86,3 +86,7 @@ anything, and neither is fixed. The limit and the schedule are unchanged.
 | --- | --- | --- |
 | 1035648 | 2,344 ms | A follower's state had been corrupted 360 ms before the leader lost power, and it learned of that only afterwards. It then did not load a snapshot until the third operator returned; I did not trace that wait |
 | 1035972 | 315 ms | The followers' leader timeout was still doubled, a second after a CPU limit on one of them had ended |
+
+## 10,000 seeds on ec4533da
+
+Seeds 3,100,001 to 3,110,000 passed at the first attempt.
