@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.registry.RegistryGenesis;
@@ -259,6 +260,33 @@ class DepositRecoveryTest {
         assertThat(registry.getWallet(ACCOUNT_ID).balance())
                 .as("the wallet after the repeated funding")
                 .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fourth-ops-01-repeated-funding-credited-twice", message = "after the repeated funding")
+    void repeatedFundingDoesNotRepeatItsRestoredDeposit() {
+        var funding = FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 300, 500)));
+        registry.fundAccounts(funding);
+        List<Deposit> confirmed = readDeposits();
+        new ReceiptFile(registry, directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        registry.fundAccounts(funding);
+
+        assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(400);
+        assertThat(readDeposits()).as("the deposits after the repeated funding").isEqualTo(confirmed);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fourth-ops-02-repeated-deposit-executes-twice", message = "the repeated deposit")
+    void repeatedDepositFromBeforeThePresentClusterHasNoEffect() {
+        Deposit deposit = depositFunds(1, 30);
+        new ReceiptFile(createRegistryWithCheckpointedNumber(deposit.number()), directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        assertThat(depositFunds(1, 30)).as("the repeated deposit").isEqualTo(deposit);
     }
 
     @Test
