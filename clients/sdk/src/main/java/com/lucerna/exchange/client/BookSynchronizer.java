@@ -1,5 +1,7 @@
 package com.lucerna.exchange.client;
 
+import static com.lucerna.exchange.client.stream.ListenerCalls.callListener;
+
 import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
@@ -177,7 +179,8 @@ final class BookSynchronizer {
     private void reportIfComplete() {
         // A handler may add another one, which is called then.
         for (int index = 0, count = updateHandlers.size(); index < count && isComplete(); index++) {
-            updateHandlers.get(index).accept(attempt.book);
+            Consumer<OrderBookReplica> handler = updateHandlers.get(index);
+            callListener(() -> handler.accept(attempt.book));
         }
     }
 }

@@ -146,9 +146,10 @@ public final class ExchangeSession {
     }
 
     /**
-     * Subscribes to a stream. One session takes either {@code ACCOUNT} or {@code FILLS}, both with market 0.
+     * Subscribes to a stream. One session takes either {@code ACCOUNT} or {@code FILLS}, which both ignore {@code marketId}.
      *
      * @param fromSequence the first event expected, or 0 for the next one, which leaves an existing subscription as it is
+     * @throws IllegalStateException if the session has the other of those two feeds
      */
     public void subscribe(FeedKind feed, int marketId, long fromSequence) {
         if (feed == FeedKind.MARKET
@@ -517,7 +518,7 @@ public final class ExchangeSession {
         }
         FeedKind feed = Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset)
                 .feed();
-        return feed == FeedKind.ACCOUNT || feed == FeedKind.FILLS;
+        return Subscriptions.isPrivateFeed(feed);
     }
 
     private void handleStreamFrame(DirectBuffer buffer, int offset, int length) {

@@ -308,6 +308,22 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void deliversAnEventToTheOtherConsumersIfABookCallbackThrows() {
+        ScriptedLink link = startWatch(new ArrayList<>());
+        session.watchBook(3, book -> {
+            if (book.getSequence() == 11) {
+                throw new IllegalStateException("the callback failed at sequence=11");
+            }
+        });
+        List<Long> bookSequences = new ArrayList<>();
+        session.watchBook(3, book -> bookSequences.add(book.getSequence()));
+        deliverBookEvent(link, 11, BookAction.REDUCE, 1, 100, 2);
+
+        assertThat(eventSequences).containsExactly(11L);
+        assertThat(bookSequences).containsExactly(10L, 11L);
+    }
+
+    @Test
     void keepsEveryCommandThroughRandomLosses() {
         var random = new SplittableRandom(20270106);
         ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);

@@ -1,8 +1,10 @@
 package com.lucerna.exchange.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
@@ -135,6 +137,49 @@ final class SubscriptionTest {
         fixture.session.watchBook(3, _ -> {});
         fixture.advanceTime(1);
         assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(1);
+    }
+
+    @Test
+    void ignoresTheMarketIdOfAPrivateFeed() {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        CompletableFuture<Void> second = fixture.session.startSubscription(FeedKind.ACCOUNT, 1, TIMEOUT_MS);
+        fixture.advanceTime(2 * TIMEOUT_MS);
+
+        assertThat(link.takeFrames(UnsubscribeDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(second).isCompletedWithValue(null);
+    }
+
+    @ParameterizedTest(name = "marketId={0}")
+    @ValueSource(ints = {-1, 65_537})
+    void refusesAMarketIdThatTheFrameWouldTruncate(int marketId) {
+        assertThatThrownBy(() -> session.subscribeDepth(marketId, 5, 100)).hasMessageContaining("marketId");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACCOUNT", "FILLS"})
+    void refusesTheOtherPrivateFeedUntilTheFirstEnds(FeedKind firstFeed) {
+        FeedKind secondFeed = firstFeed == FeedKind.ACCOUNT ? FeedKind.FILLS : FeedKind.ACCOUNT;
+        session.subscribe(firstFeed, 0, 0);
+
+        assertThatThrownBy(() -> session.subscribe(secondFeed, 0, 0)).isInstanceOf(IllegalStateException.class);
+        fixture.advanceTime(1);
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).hasSize(1);
+
+        session.unsubscribe(firstFeed, 0);
+        session.subscribe(secondFeed, 0, 0);
+        assertThat(session.isSubscribed(secondFeed, 0)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fourth-record-01", message = "cut off")
+    void subscriberReportsAndReplacesASilentGateway() {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        fixture.advanceTime(3_300);
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5", "cut off");
+        assertThat(link.isOpen()).isFalse();
     }
 
     private CompletableFuture<Void> startSubscription() {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.client.history;
 
+import static com.lucerna.exchange.client.stream.ListenerCalls.callListener;
+
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.ExchangeSession;
@@ -20,7 +22,6 @@ import org.agrona.DirectBuffer;
  * archive, while the live events wait.
  */
 public final class AccountStream implements SessionListener {
-    private static final System.Logger LOGGER = System.getLogger(AccountStream.class.getName());
     private static final int RETRY_DELAY_MS = 250;
 
     /** Older waiting events are dropped, and read from the archive too. */
@@ -60,12 +61,12 @@ public final class AccountStream implements SessionListener {
     static AccountStream startStream(AsyncSession session, long lastSequence, long fromSequence, Listener listener) {
         ConfigChecks.checkRange("fromSequence", fromSequence, 0, lastSequence + 1);
         var stream = new AccountStream(session, fromSequence == 0 ? lastSequence + 1 : fromSequence, listener);
-        session.setAccountListener(stream);
         if (session.getSession().findNextSequence(FeedKind.ACCOUNT, 0).isPresent()) {
             stream.joinSubscription();
         } else {
             session.getSession().subscribe(FeedKind.ACCOUNT, 0, stream.nextSequence);
         }
+        session.setAccountListener(stream);
         return stream;
     }
 
@@ -164,15 +165,6 @@ public final class AccountStream implements SessionListener {
         if (sequence > nextSequence) {
             callListener(() -> listener.onMissingEvents(nextSequence, sequence - 1));
             nextSequence = sequence;
-        }
-    }
-
-    /** An exception of the listener must not interrupt the recovery, or keep an event from the session's other listener. */
-    private static void callListener(Runnable call) {
-        try {
-            call.run();
-        } catch (RuntimeException failure) {
-            LOGGER.log(System.Logger.Level.ERROR, "an account stream's listener failed", failure);
         }
     }
 }

@@ -1,6 +1,9 @@
 package com.lucerna.exchange.client.stream;
 
+import static com.lucerna.exchange.client.stream.ListenerCalls.callListener;
+
 import com.lucerna.exchange.client.connection.FrameCodecs;
+import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
@@ -58,6 +61,7 @@ public final class Subscriptions {
         }
     }
 
+    private static final int MAX_ENCODED_MARKET_ID = 0xFFFF;
     private static final int FIRST_ACCOUNT_TEMPLATE_ID = OrderEventDecoder.TEMPLATE_ID;
 
     private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
@@ -74,7 +78,19 @@ public final class Subscriptions {
     }
 
     public void addSubscription(
-            FeedKind feed, int marketId, long fromSequence, int levelCount, int intervalMs, @Nullable Link link) {
+            FeedKind feed,
+            int requestedMarketId,
+            long fromSequence,
+            int levelCount,
+            int intervalMs,
+            @Nullable Link link) {
+        int marketId = normalizeMarketId(feed, requestedMarketId);
+        ConfigChecks.checkRange("marketId", marketId, 0, MAX_ENCODED_MARKET_ID);
+        if (isPrivateFeed(feed) && hasSubscription(feed == FeedKind.ACCOUNT ? FeedKind.FILLS : FeedKind.ACCOUNT, 0)) {
+            // A FillEvent does not name its feed.
+            throw new IllegalStateException(
+                    "feed=" + feed + " needs another session: one session takes either ACCOUNT or FILLS");
+        }
         Subscription previous = subscriptions.get(computeKey(feed, marketId));
         if (previous != null && fromSequence == 0 && feed != FeedKind.DEPTH) {
             // A replacement would lose the events between the end of the previous stream and its own start.
@@ -199,7 +215,7 @@ public final class Subscriptions {
         if (subscription.isAwaitingReply) {
             subscription.isAwaitingReply = false;
             subscription.start.complete(true);
-            listener.onSubscription(feed, marketId, true);
+            callListener(() -> listener.onSubscription(feed, marketId, true));
         }
         if (hasGap) {
             listener.onStreamGap(feed, marketId, true);
@@ -262,6 +278,15 @@ public final class Subscriptions {
     }
 
     private static int computeKey(FeedKind feed, int marketId) {
-        return feed.value() << Short.SIZE | marketId;
+        return feed.value() << Short.SIZE | normalizeMarketId(feed, marketId);
+    }
+
+    /** The gateway ignores the {@code marketId} of a private feed, and replies with 0. */
+    private static int normalizeMarketId(FeedKind feed, int marketId) {
+        return isPrivateFeed(feed) ? 0 : marketId;
+    }
+
+    public static boolean isPrivateFeed(FeedKind feed) {
+        return feed == FeedKind.ACCOUNT || feed == FeedKind.FILLS;
     }
 }
