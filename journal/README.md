@@ -6,6 +6,15 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | Id | State | Bug |
 | --- | --- | --- |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
+| [fourth-archive-01](bugs/fourth-archive-01-bisection-stalls-on-slow-link.md) | open | The search after a hole stalls on a slow link |
+| [fourth-clients-01](bugs/fourth-clients-01-ccxt-symbol-collision.md) | open | Two symbols with one base asset are one market to CCXT |
+| [fourth-clients-02](bugs/fourth-clients-02-order-export-shows-band-edge.md) | open | The export gives a market order the price of the band's edge |
+| [fourth-clients-03](bugs/fourth-clients-03-export-crashes-on-new-market.md) | open | An export fails at a market that was listed after its start |
+| [fourth-clients-04](bugs/fourth-clients-04-at-sign-arguments-expanded.md) | open | The command line expands values that start with `@` |
+| [fourth-clients-05](bugs/fourth-clients-05-ticker-without-backfill.md) | open | The ticker is served before its backfill |
+| [fourth-ops-01](bugs/fourth-ops-01-repeated-funding-credited-twice.md) | open | A funding that is repeated after an accepted loss credits its deposit twice |
+| [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
+| [fourth-record-01](bugs/fourth-record-01-sdk-feeds-freeze-on-silent-gateway.md) | open | A subscriber keeps a frozen gateway for 15 s |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
 | [kb05](bugs/kb05-reused-and-late-ids.md) | open | A reused client order id is taken for a retry, and a late retry for a new order |
 | [kb07-cancel-symbol](bugs/kb07-cancel-symbol-key-without-read-scope.md) | open | A cancel can ignore its symbol |
@@ -22,6 +31,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | open | A restore makes revoked keys valid again |
 | [lead-clock-step-cancels-absent-session](bugs/lead-clock-step-cancels-absent-session.md) | open | A forward step of the clocks counts toward the disconnect grace period |
 | [lead-request-lifetime](bugs/lead-request-lifetime.md) | open | A request that is stamped during a wrong clock step keeps that step as its lifetime |
+| [lead-restart-between-two-clocks](bugs/lead-restart-between-two-clocks.md) | open | A restart confirms a step that is smaller than the error of a fast clock |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | open | A stop order is cancelled with `MARGIN` after a gap in the prices |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
@@ -115,6 +125,9 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [found-web-02](bugs/found-web-02-full-port-refuses-second-connection.md) | fixed | A full web port refuses the second connection of an address |
 | [found-web-03](bugs/found-web-03-going-back-from-later-rules.md) | fixed | Going back a release after a change of rules crashes the new operators |
 | [found-web-04](bugs/found-web-04-damaged-index-checkpoint-blocks-rebuild.md) | fixed | A damaged index checkpoint makes every rebuild fail |
+| [fourth-record-02](bugs/fourth-record-02-book-callback-exception-drops-event.md) | fixed | An exception of a book callback drops an event |
+| [fourth-record-03](bugs/fourth-record-03-sdk-fills-delivered-as-account-events.md) | fixed | Fills arrive as account events |
+| [fourth-record-04](bugs/fourth-record-04-refused-subscribe-ends-account-stream.md) | fixed | A refused subscription ends the account stream |
 | [handoff-01](bugs/handoff-01-archive-stalls-at-commit.md) | fixed | An archive stops one entry before `COMMIT` |
 | [handoff-02](bugs/handoff-02-handoff-to-full-disk.md) | fixed | A handoff to a cluster without log space |
 | [handoff-03](bugs/handoff-03-skipped-generation-blocks-retire.md) | fixed | A false warning of data loss blocks `upgrade retire` |

@@ -3,7 +3,7 @@
 | Id | Admission | Verdict |
 | --- | --- | --- |
 | X1 | A runbook promises no refusal after a leader's loss, but some runs had refusals | Open: [kb16](bugs/kb16-failover-with-raised-timeout.md) and [kb17](bugs/kb17-refusals-under-capacity.md) |
-| X18 | Losing the new cluster after its report stops trading | Inherent: the old cluster cannot tell a dead successor from one that trades beyond a partition |
+| X18 | Losing the new cluster after its report stops trading | Inherent: the old cluster cannot tell a dead successor from one that trades beyond a partition. The manual has no tested procedure for its permanent loss |
 | X19 | One input can stop every operator | Open: [kb20](bugs/kb20-engine-exception-stops-all-operators.md) |
 | X20 | A handoff needs a gateway | Inherent: without a witness, a rolled-back disk could undo its outcome. Nobody can trade without a gateway either |
 | X21 | A rolled-back disk loses orders | Fixed: [kb02](bugs/kb02-old-disk-trusted-after-timeout.md) |

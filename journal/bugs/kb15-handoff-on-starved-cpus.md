@@ -13,6 +13,9 @@ divergent build reported no divergence in time. In one, a kill of blue's leader 
 
 **Run on 8a8604aa.** With `--clusters 4` and `TMPDIR=/dev/shm` it passed at the first attempt: 63 handoffs in 532 s, and 604 ms as the longest of the gaps that have a bound.
 
+**Run of `bin/test` on 8a8604aa, on two cores** of a machine whose other cores were busy. It took 65 minutes, and three tests **failed**: `KeyRunbookTest.leakedKeysAreReplacedAfterAnAbortedUpgrade` and
+`UpgradeTest.upgradesToFiveOperatorsAndBackAndTheOldClusterStaysRetired` because blue aborted, and `nextReleaseChangesTheFeeAndTheStateFormatAtTheHandoff`, which then stayed at `AWAITING_DIGEST` for a cause that was not traced.
+
 **Cause.** The eight exchanges need more than the 32 cores. The load average was 290 with 0.4% idle time, one running operator took 37% of a core, and a new one took
 a minute to start. The followers had raised their election timeout to 800 ms, and waited that long before the gap's election, as in [kb16](kb16-failover-with-raised-timeout.md).
 

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,17 @@ class LogClockTest {
 
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 30_000)).isEqualTo(TRUE_TIME_MS);
         assertOffsets(0, expectedOffsetMs);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "lead-restart-between-two-clocks", message = "the confirmed time")
+    void startDuringAStepConfirmsNothingBesideAClockThatIsFurtherAhead() {
+        ownErrorMs = 3_600_000;
+        clock = startClock();
+        clock.recordPeerTime(1, TRUE_TIME_MS, ownErrorMs, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS + 2 * ownErrorMs, ownErrorMs, 0);
+
+        assertThat(clock.getConfirmedTimeMs()).as("the confirmed time").isEqualTo(TRUE_TIME_MS);
     }
 
     @Test

@@ -42,6 +42,22 @@ class MarketChangeTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "fourth-clients-01", message = "the base assets")
+    void givesEachMarketItsOwnBaseAsset() throws Exception {
+        setMarkets(500_000, "M1", "M1USDT");
+        marketReads.drainPermits();
+        assertThat(marketReads.tryAcquire(2, 60, TimeUnit.SECONDS)).isTrue();
+
+        assertThat(connection
+                        .call("GET /fapi/v1/exchangeInfo HTTP/1.1\r\n\r\n")
+                        .body()
+                        .findValuesAsString("baseAsset"))
+                .hasSize(2)
+                .as("the base assets")
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void cancelsTheOrdersOfAnEarlierBatchThatNamesANewMarket() throws IOException {
         // The shard lists M1 and M2, and answers after the cancel has arrived.
         fixture.reads.handlersByTemplateId.clear();

@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CandleRowEncoder;
@@ -38,6 +39,21 @@ class TickerTest {
     void connect() throws Exception {
         connection = fixture.connect();
         waitForVolume(0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fourth-clients-05", message = "the volume, or -1 for a refusal")
+    void servesNoPartialVolumeWhileTheArchiveDoesNotAnswer() throws IOException {
+        fixture.runOnShard(() -> fixture.reads.deferReads(HistoryQueryDecoder.TEMPLATE_ID));
+        startBackfill(List.of());
+
+        assertThat(connection
+                        .call("GET /fapi/v1/ticker/24hr?symbol=M1 HTTP/1.1\r\n\r\n")
+                        .body()
+                        .path("volume")
+                        .asInt(-1))
+                .as("the volume, or -1 for a refusal")
+                .isIn(-1, 113);
     }
 
     @Test

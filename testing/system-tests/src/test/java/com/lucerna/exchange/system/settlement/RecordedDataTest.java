@@ -46,7 +46,7 @@ class RecordedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3})
+    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3, RulesVersion.V4})
     void replaysToTheRegisteredDigestsAndPaysTheRecordedWithdrawal(int rulesVersion, @TempDir Path recording)
             throws IOException {
         extractArchive(rulesVersion, recording);

@@ -1,0 +1,80 @@
+package com.lucerna.exchange.system.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.system.settlement.CommandRun;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The command line's exports, on real processes. */
+class ExportCommandTest {
+    @TempDir
+    static Path directory;
+
+    private static TestExchange exchange;
+
+    @BeforeAll
+    static void startExchange() {
+        exchange = new TestExchange(directory.resolve("exchange"), 2000);
+        DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
+        var _ = exchange.start();
+    }
+
+    @AfterAll
+    static void stopExchange() {
+        exchange.close();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fourth-clients-04", message = "market=@a is not listed")
+    void keepsALeadingAtSignOfAnArgument() {
+        assertThat(runCommand("history", "orders", "@@a").expectFailure()).contains("market=@@a is not listed");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fourth-clients-02", message = "the exported market order")
+    void exportsNoLimitPriceForAMarketOrder() {
+        try (ExchangeClient maker = exchange.connectNewTrader();
+                ExchangeClient taker = exchange.connectNewTrader()) {
+            assertThat(maker.executeBatch(new Commands()
+                            .placeOrder(new OrderRequest()
+                                    .setLimit(TestExchange.MARKET_ID, Side.SELL, TestExchange.PRICE_TICKS, 3))))
+                    .allMatch(CommandResult::isOk);
+            int accountId = taker.getAccount().accountId();
+            runCommand("order", "place", "TEST-USD", "buy", "0.003", "--key", accountId)
+                    .expectSuccess();
+            Waits.waitUntil("the archive has the fill", TestExchange.TIMEOUT, () -> hasArchivedFill(maker));
+
+            assertThat(runCommand("history", "orders", "--account", accountId).expectSuccess())
+                    .contains(",0.003,0.003,FILLED")
+                    .as("the exported market order")
+                    .contains(",BUY,0.00,");
+        }
+    }
+
+    private static boolean hasArchivedFill(ExchangeClient client) {
+        try {
+            return !client.call(HistoryQuery.FILLS::readPage).rows().isEmpty();
+        } catch (ExchangeException.Refused _) {
+            return false;
+        }
+    }
+
+    private static CommandRun runCommand(Object... arguments) {
+        return CommandRun.runCommand(exchange.getDeployment().directory(), arguments);
+    }
+}
