@@ -7,6 +7,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | --- | --- | --- |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
 | [fourth-archive-01](bugs/fourth-archive-01-bisection-stalls-on-slow-link.md) | open | The search after a hole stalls on a slow link |
+| [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
 | [fourth-clients-01](bugs/fourth-clients-01-ccxt-symbol-collision.md) | open | Two symbols with one base asset are one market to CCXT |
 | [fourth-clients-02](bugs/fourth-clients-02-order-export-shows-band-edge.md) | open | The export gives a market order the price of the band's edge |
 | [fourth-clients-03](bugs/fourth-clients-03-export-crashes-on-new-market.md) | open | An export fails at a market that was listed after its start |

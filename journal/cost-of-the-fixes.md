@@ -15,3 +15,11 @@ lucerna bench bench/workloads/reference.toml --set cluster.operators=5 --set pha
 
 No run had a refusal or a violation, and every run missed some of the workload's bounds. In the first run of each commit the CPUs waited for their host, for 95 s and 29 s. The 75 ms were not traced.
 The median doubled, which fits the gateways' [sync before each release](bugs/kb02-old-disk-trusted-after-timeout.md); that fix was not measured alone.
+
+| `upgrade.toml` at full size, in ms | 4cf8e2c | b87649c0 |
+| --- | --- | --- |
+| Longest acknowledgment gap in the handoff | 12.9, 13.6, 10.1 | 19.4, 13.9, 19.6 |
+| p99 during the catch-up | 11.3, 7.1, 6.1 | 11.1, 9.7, 8.5 |
+| p99 on the new cluster | 2.6, 1.2, 1.1 | 3.2, 2.8, 3.4 |
+
+No run had a refusal or a violation, and every run missed some bounds. In the first run of 4cf8e2c the CPUs waited 170 s for their host.
