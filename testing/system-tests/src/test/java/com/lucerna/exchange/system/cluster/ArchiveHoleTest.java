@@ -31,8 +31,11 @@ final class ArchiveHoleTest extends RunbookFixture {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.APPEND);
         exchange.start();
+        // Entries are indexed before they are durable, and an archive that returns empty has no hole.
         waitForStatus(
-                RETURNING_ARCHIVE, status -> status.path("indexedPosition").asLong() > 0);
+                RETURNING_ARCHIVE,
+                status -> status.path("indexedPosition").asLong() > 0
+                        && status.path("archivedPosition").asLong() > 0);
         cluster.killNode(RETURNING_ARCHIVE);
         long stopEpoch =
                 waitForStatus(cluster.waitForLeader(), _ -> true).path("epoch").asLong();
