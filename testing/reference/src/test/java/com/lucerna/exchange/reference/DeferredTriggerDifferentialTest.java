@@ -34,10 +34,20 @@ final class DeferredTriggerDifferentialTest {
     @ParameterizedTest
     @MethodSource("streamSeeds")
     void enginesAgreeOnDeferredTriggers(int seed) {
+        compareEngines(seed, /* firstIndexTimeoutMs= */ 5_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void enginesAgreeWhileReportsAreSlowerThanTheIndexTimeout(int seed) {
+        compareEngines(seed, /* firstIndexTimeoutMs= */ 200);
+    }
+
+    private static void compareEngines(int seed, long firstIndexTimeoutMs) {
         var draws = new Draws(seed);
         var executor = new StreamAuditor(new ComparingExecutor(3 + seed % 8));
         try (var driver = new ExchangeDriver(executor)) {
-            openPositions(driver);
+            openPositions(driver, firstIndexTimeoutMs);
             for (int index = 0; index < BATCH_COUNT; index++) {
                 driver.setTimeMs(driver.getTimeMs() + (draws.drawChance(0.01) ? 6_000 : draws.pickOne(0, 10, 300)));
                 if (draws.drawChance(0.15)) {
@@ -63,12 +73,12 @@ final class DeferredTriggerDifferentialTest {
         return IntStream.rangeClosed(1, Integer.getInteger("seedCount", 8));
     }
 
-    private static void openPositions(ExchangeDriver driver) {
+    private static void openPositions(ExchangeDriver driver, long firstIndexTimeoutMs) {
         driver.createTraders(TRADER_IDS, ScenarioSupport.convertToCash(45));
         driver.createTrader(MAKER_ID, ScenarioSupport.convertToCash(ScenarioSupport.AMPLE_CASH));
         for (int marketId = 1; marketId <= 2; marketId++) {
             var market = new MarketParameters(marketId);
-            market.indexTimeoutMs = marketId == 1 ? 5_000 : 200;
+            market.indexTimeoutMs = marketId == 1 ? firstIndexTimeoutMs : 200;
             market.tiers = List.of(new MarketParameters.Tier(0, 2_000));
             driver.administerExchange(market.encodeCommand());
             driver.sendCommand(MAKER_ID, Commands.encodePriceReport(Map.of(marketId, MARK_TICKS)));

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an outage every index is stale, and the markets' first reports arrive in different batches. */
 final class StopAfterOutageScenarioTest extends ScenarioSupport {
@@ -115,6 +117,43 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         reportPrice(1, 98);
 
         assertThat(getPositionLots(A)).isEqualTo(10);
+    }
+
+    @ParameterizedTest(name = "isRetriedWhileStale={0}")
+    @ValueSource(booleans = {false, true})
+    void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFill(boolean isRetriedWhileStale) {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTimeWithoutOutage(11_000);
+        if (isRetriedWhileStale) {
+            driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        }
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        reportPrice(1, 98);
+
+        assertThat(getPositionLots(A)).isEqualTo(10);
+    }
+
+    @Test
+    void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFill() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
+        driver.advanceTime(5_000);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        assertThat(getPositionLots(A)).isEqualTo(10);
+    }
+
+    @Test
+    void partialFillIsDeferredAgainInAnOutageAfterTheMarkRecovered() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        reportPrice(1, 100);
+        reportFirstMarketAfterOutage();
+        reportPrice(2, 100);
+
+        assertStopFilled();
     }
 
     @Test

@@ -23,8 +23,18 @@ public final class ConditionRecord {
     /** Derived: the index of the position's next resting reduce-only order. */
     static final Field.Int32 NEXT_REDUCE_ONLY = LAYOUT.addInt32("nextReduceOnly");
 
+    /** The steady time from which a trigger that could fill in part is no longer deferred, or 0 before its first deferral. */
+    public static final Field.Int64 DEFERRAL_DEADLINE_MS = LAYOUT.addInt64("deferralDeadlineMs");
+
     public static final RecordCodec CODEC = new RecordCodec(List.of(
-                    ORDER_ID, EXPIRE_TIME_MS, TRIGGER_KIND, TRIGGER_PRICE_TICKS, REQUESTED_LOTS, UPDATE_TIME_MS))
+                    ORDER_ID,
+                    EXPIRE_TIME_MS,
+                    TRIGGER_KIND,
+                    TRIGGER_PRICE_TICKS,
+                    REQUESTED_LOTS,
+                    UPDATE_TIME_MS,
+                    DEFERRAL_DEADLINE_MS))
+            .introduceFields(RulesVersion.V4, DEFERRAL_DEADLINE_MS)
             .introduceFields(RulesVersion.V3, REQUESTED_LOTS, UPDATE_TIME_MS);
 
     private ConditionRecord() {}

@@ -87,6 +87,7 @@ public final class ExchangeState {
     }
 
     private void clearDeferrals() {
+        knownOrders.clearDeferralDeadlines();
         for (long order; (order = openOrders.findDeferredOrder(Long.MAX_VALUE)) != Table.NO_RECORD; ) {
             openOrders.setRetryRound(order, markets.getMarket(OrderRecord.MARKET_ID.get(order)), 0);
         }

@@ -255,6 +255,20 @@ public final class KnownOrders {
         }
     }
 
+    /** Prepares a return to rules version 3, which defers no trigger. */
+    void clearDeferralDeadlines() {
+        for (int index = 1; index < conditions.getIndexLimit(); index++) {
+            setDeferralDeadline(conditions.getRecord(index), 0);
+        }
+    }
+
+    public void setDeferralDeadline(long condition, long deadlineMs) {
+        if (ConditionRecord.DEFERRAL_DEADLINE_MS.get(condition) != deadlineMs) {
+            conditions.prepareWrite(condition);
+            ConditionRecord.DEFERRAL_DEADLINE_MS.set(condition, deadlineMs);
+        }
+    }
+
     /** Prepares a return to rules version 2: clears the later fields, and converts close times to log time. */
     void clearLaterFields() {
         for (int index = 1; index < table.getIndexLimit(); index++) {

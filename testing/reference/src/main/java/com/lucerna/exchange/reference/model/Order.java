@@ -44,6 +44,7 @@ final class Order {
     boolean hasTriggered;
     boolean isDeferred;
     long deferralRound;
+    long deferralDeadlineMs = Long.MAX_VALUE;
 
     Order(Account account, Market market, Side side) {
         this.account = account;

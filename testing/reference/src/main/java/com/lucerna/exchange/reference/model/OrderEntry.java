@@ -28,6 +28,7 @@ final class OrderEntry {
     private static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
     private static final int MAX_RESTING_REDUCE_ONLY_ORDERS = 32;
     private static final int MAX_UNTRIGGERED_ORDERS = 1024;
+    private static final long PARTIAL_FILL_DEFERRAL_MS = 5_000;
     private static final int TRIGGER_BUDGET = 512;
     private static final int TRIGGER_COST = 16;
     private static final int STEP_COST = 8;
@@ -357,6 +358,9 @@ final class OrderEntry {
         for (Order order : findRetries()) {
             if (budget > 0) {
                 order.isDeferred = false;
+                if (!order.isTriggerReached()) {
+                    order.deferralDeadlineMs = Long.MAX_VALUE;
+                }
                 budget -= TRIGGER_COST + (isDue(order) ? STEP_COST * fireTrigger(order) : 0);
             }
         }
@@ -373,10 +377,14 @@ final class OrderEntry {
         order.isDeferred = dryRun.stopReason() == OrderReason.MARGIN
                 && (dryRun.filledLots() == 0
                         || order.timeInForce == TimeInForce.FOK
-                        || (state.steadyMs < order.market.resumeTimeMs + 5_000
+                        || (state.steadyMs
+                                        < Math.min(
+                                                order.market.resumeTimeMs + PARTIAL_FILL_DEFERRAL_MS,
+                                                order.deferralDeadlineMs)
                                 && order.account.computeEquity() >= order.account.computeMaintenanceMargin()));
         if (order.isDeferred) {
             order.deferralRound = state.retryRound;
+            order.deferralDeadlineMs = Math.min(order.deferralDeadlineMs, state.steadyMs + PARTIAL_FILL_DEFERRAL_MS);
             state.workCount += dryRun.stepCount();
         }
         return order.isDeferred;

@@ -197,6 +197,7 @@ public final class ReferenceEngine implements BatchExecutor {
             state.markets.values().forEach(market -> market.previousMarginPpm = 0);
             state.markets.values().forEach(market -> market.resumeTimeMs = 0);
             state.openOrders.values().forEach(order -> order.isDeferred = false);
+            state.openOrders.values().forEach(order -> order.deferralDeadlineMs = Long.MAX_VALUE);
             clocks.returnToVersion3();
         }
         if (!state.hasRules(RulesVersion.V3)) {

@@ -22,8 +22,8 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 
 /** The checks that a new, triggered or amended order passes directly before it executes. */
 public final class EntryChecks {
-    /** For this long after its market resumes, a trigger that could fill in part is deferred too. */
-    private static final long PARTIAL_FILL_DEFERRAL_MS = 5_000;
+    /** For this long after its market resumes, a trigger that could fill in part is deferred too, unless its first deferral is as old. */
+    static final long PARTIAL_FILL_DEFERRAL_MS = 5_000;
 
     private final ExchangeState state;
     private final Markets markets;
@@ -77,7 +77,8 @@ public final class EntryChecks {
      * Returns whether a due trigger, for which {@link #checkEntry} returned {@code entryCode}, must stay untriggered. A position
      * in a market that is not live needs full collateral, so a fill check that fails now may pass after the next price.
      */
-    boolean shouldDeferTrigger(OrderRequest request, long position, Market market, ResultCode entryCode) {
+    boolean shouldDeferTrigger(
+            OrderRequest request, long position, Market market, ResultCode entryCode, long deferralDeadlineMs) {
         long account = accounts.getAccount(request.accountId);
         boolean isUnfilledFillOrKill = entryCode == ResultCode.FILL_OR_KILL_UNFILLED;
         if (!state.hasRules(RulesVersion.V4)
@@ -88,6 +89,7 @@ public final class EntryChecks {
         }
         boolean defersPartialFill = isUnfilledFillOrKill
                 || (state.getSteadyMs() - MarketRecord.RESUME_TIME_MS.get(market.record) < PARTIAL_FILL_DEFERRAL_MS
+                        && state.getSteadyMs() < deferralDeadlineMs
                         && margin.meetsMaintenanceMargin(account));
         return fillOrKill.wouldFailFillCheck(request, position, market, defersPartialFill ? request.lots : 0);
     }

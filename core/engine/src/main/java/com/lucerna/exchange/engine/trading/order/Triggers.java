@@ -4,6 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -107,10 +108,18 @@ public final class Triggers {
     private int retryOrder(long order) {
         Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
         state.openOrders.setRetryRound(order, market, 0);
-        boolean isDue = market.isLive(state.getSteadyMs())
-                && state.openOrders.isTriggerReached(order, market)
-                && !skipWithheldOrder(order);
+        if (!state.openOrders.isTriggerReached(order, market)) {
+            state.knownOrders.setDeferralDeadline(state.knownOrders.getCondition(order), 0);
+            return 0;
+        }
+        boolean isDue = market.isLive(state.getSteadyMs()) && !skipWithheldOrder(order);
         return isDue ? fireOrder(order, market) : 0;
+    }
+
+    /** The first deferral sets the deadline, so a market that resumes at each slow report does not extend it. */
+    private long computeDeferralDeadlineMs(long condition) {
+        long deadlineMs = ConditionRecord.DEFERRAL_DEADLINE_MS.get(condition);
+        return deadlineMs != 0 ? deadlineMs : state.getSteadyMs() + EntryChecks.PARTIAL_FILL_DEFERRAL_MS;
     }
 
     /** Returns whether an unconfirmed step withholds the order, and if so records the time of the skip. */
@@ -179,7 +188,10 @@ public final class Triggers {
         result.setWorkCount(0);
         long position = state.openOrders.getPosition(order);
         ResultCode code = entryChecks.checkEntry(request, position, market);
-        if (entryChecks.shouldDeferTrigger(request, position, market, code)) {
+        long condition = state.knownOrders.getCondition(order);
+        long deferralDeadlineMs = computeDeferralDeadlineMs(condition);
+        if (entryChecks.shouldDeferTrigger(request, position, market, code, deferralDeadlineMs)) {
+            state.knownOrders.setDeferralDeadline(condition, deferralDeadlineMs);
             state.openOrders.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
             return result.getWorkCount();
         }
