@@ -78,6 +78,11 @@ final class EntryMerger {
         return Math.max(1, Math.min(lastPosition, verifiedPosition));
     }
 
+    /** Returns whether a search is in progress, which may end the next stream at its first entry. */
+    boolean isProbing() {
+        return conflictPosition != 0 || isBisecting();
+    }
+
     /** Returns whether streams only probe for the first position that any operator holds after a hole. */
     private boolean isBisecting() {
         return prunedPosition != 0 && prunedPosition + 1 < resumePosition;

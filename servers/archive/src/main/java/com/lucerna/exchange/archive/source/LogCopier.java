@@ -282,7 +282,8 @@ public final class LogCopier implements Agent {
         source = selected;
         nextPosition = startPosition;
         receivedBytes = 0;
-        grantedBytes = WINDOW_BYTES;
+        // Any positive limit brings one entry. The window opens once an entry is merged.
+        grantedBytes = merger.isProbing() ? 1 : WINDOW_BYTES;
         expectedPosition = 0;
         lastProgressNs = nowNs;
         selected.sendRequest(++streamId, nextPosition, grantedBytes);

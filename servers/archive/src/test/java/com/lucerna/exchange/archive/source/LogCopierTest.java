@@ -6,6 +6,9 @@ import com.lucerna.exchange.archive.ArchiveSettings;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.archive.log.TestEntries;
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
@@ -17,6 +20,7 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
+import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.Link;
@@ -32,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -62,6 +67,8 @@ class LogCopierTest {
     private long prunedPosition;
     private long forkPosition = Long.MAX_VALUE;
     private long confirmedPosition;
+    private long checkpointPosition;
+    private int exportedEntryCount;
 
     @ParameterizedTest(name = "generation={0} operatorId={1} replyDelayMs={2}")
     @CsvSource({"2, 2, 0", "2, 0, 0", "1, 0, 0", "2, 1, 3000"})
@@ -129,6 +136,30 @@ class LogCopierTest {
                         .toList());
     }
 
+    /** On a slow link, each probe waits behind the entries that the previous one did not use. */
+    @Test
+    void transfersOneEntryForEachProbeAfterAHole() throws IOException {
+        prunedPosition = 11;
+        confirmedPosition = ARCHIVED_POSITION;
+        checkpointPosition = 18;
+        var log = new ArchivedLog(Files.createDirectory(directory.resolve("log")));
+        try (var writer = new LogWriter(log, 1 << 20, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, ARCHIVED_POSITION);
+            writer.startSync();
+            LogCopier copier = createCopier(log, writer, 1);
+            for (; nowMs < 60_000 && log.getLastPosition() < LAST_POSITION; nowMs += 10) {
+                copier.doWork();
+            }
+            writer.startSync();
+        }
+
+        assertThat(TestEntries.readHistoryNumbers(log))
+                .hasSize((int) LAST_POSITION)
+                .containsOnlyOnce(0L);
+        int maxProbeCount = 4;
+        assertThat((long) exportedEntryCount).isLessThanOrEqualTo(LAST_POSITION - prunedPosition + maxProbeCount);
+    }
+
     private long getHistoryNumber(long position) {
         return position < forkPosition ? 1 : 2;
     }
@@ -174,11 +205,23 @@ class LogCopierTest {
                     .toList();
             deployment.saveCluster(new ClusterConfig(1, generation, generation == 1 ? 0 : 1, 1, 100, operators));
         }
-        var finder = new ClusterFinder(deployment, createProxy(Registry.class, (_, _, _) -> {
-            throw new RegistryUnavailableException("the test has no registry");
-        }));
+        var finder = new ClusterFinder(
+                deployment, createProxy(Registry.class, (_, method, _) -> answerRegistryCall(method.getName())));
         finder.refreshClusters();
         return finder;
+    }
+
+    private Object answerRegistryCall(String methodName) {
+        if (checkpointPosition == 0) {
+            throw new RegistryUnavailableException("the test has no registry");
+        }
+        var digest = new Digest(new byte[Digest.LENGTH_BYTES]);
+        var checkpoint = new Checkpoint("test", 1, 1, checkpointPosition, 2, digest, digest, digest, 0, 0);
+        return switch (methodName) {
+            case "getClusters" -> new ClusterHistory(List.of());
+            case "findLatestCheckpoint" -> Optional.of(new CheckpointCertificate(checkpoint, List.of()));
+            default -> List.of();
+        };
     }
 
     private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
@@ -273,8 +316,13 @@ class LogCopierTest {
             var frame = new DataFrameBuilder<>(new ExportedEntriesEncoder());
             boolean isPruned = request.fromPosition() <= prunedPosition;
             frame.getEncoder().streamId(request.streamId()).isPruned(FrameWriter.toFlag(isPruned));
-            for (long position = request.fromPosition(); !isPruned && position <= LAST_POSITION; position++) {
+            long sentBytes = 0;
+            for (long position = request.fromPosition();
+                    !isPruned && position <= LAST_POSITION && sentBytes < request.byteLimit();
+                    position++) {
                 LogEntry entry = TestEntries.createEntry(position, getHistoryNumber(position));
+                sentBytes += entry.getLength();
+                exportedEntryCount++;
                 frame.appendInt(entry.getLength());
                 frame.appendBytes(entry.getBuffer(), entry.getOffset(), entry.getLength());
             }
