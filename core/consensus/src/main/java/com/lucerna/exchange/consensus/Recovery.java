@@ -31,6 +31,7 @@ final class Recovery {
     private int lostPeerMask;
     private MissingEvidence missingEvidence = MissingEvidence.NONE;
     private long evidenceWaitStartNs;
+    private long lastEvidenceCheckNs;
 
     private RecoveryState phase = RecoveryState.REJOINING;
     private boolean isIntact;
@@ -145,7 +146,10 @@ final class Recovery {
 
     /** Asks whether a leader exists without raising any term, so that a restart never disturbs a working leader. */
     private void startProbeRound() {
-        if (isRoundDeclined || !state.isMajority(answeredMask)) {
+        // Evidence is checked whenever a majority has answered. One late answer must not withdraw the alarm.
+        if (isRoundDeclined
+                || state.getNowNs() - lastEvidenceCheckNs
+                        > state.config.recoveryTimeout().toNanos()) {
             missingEvidence = MissingEvidence.NONE;
         }
         // The answers to the previous round still count if it only timed out: a round trip may outlast a round.
@@ -244,6 +248,7 @@ final class Recovery {
                 state.config.witnessIds().stream()
                         .filter(witnessId -> !witnessIds.contains(witnessId) && !lostWitnessIds.contains(witnessId))
                         .collect(Collectors.toUnmodifiableSet()));
+        lastEvidenceCheckNs = state.getNowNs();
         if (!missingEvidence.isBlocking()) {
             evidenceWaitStartNs = state.getNowNs();
         }

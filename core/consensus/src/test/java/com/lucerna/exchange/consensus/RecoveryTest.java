@@ -189,6 +189,46 @@ class RecoveryTest {
         assertThat(raft.getMissingEvidence()).isEqualTo(MissingEvidence.NONE);
     }
 
+    @ParameterizedTest(name = "delayMs={0}")
+    @ValueSource(ints = {1, 80, 400})
+    void namesMissingServersAndAcceptsTheirLossWhenTheDelayRises(int delayMs) {
+        RaftNode raft = restartWithoutEvidence();
+        cluster.minDelayMs = delayMs;
+        cluster.maxDelayMs = delayMs;
+
+        for (int elapsedMs = 0; elapsedMs < 3000; elapsedMs += 10) {
+            assertThat(raft.getMissingEvidence()).isEqualTo(new MissingEvidence(Set.of(leaderId), Set.of(0)));
+            cluster.run(10);
+        }
+        assertThat(raft.isRecovered()).isFalse();
+        raft.declareLost(Set.of(leaderId), Set.of());
+
+        cluster.waitUntil(raft::isRecovered);
+        assertThat(cluster.nodes[followerId].isUnconfirmed).isTrue();
+    }
+
+    @Test
+    void namesNoServerAndIgnoresADeclarationOnceTheMajorityIsGone() {
+        RaftNode raft = restartWithoutEvidence();
+        cluster.crash(laggingId);
+        cluster.run(3000);
+
+        assertThat(raft.getMissingEvidence()).isEqualTo(MissingEvidence.NONE);
+        raft.declareLost(Set.of(leaderId), Set.of());
+        cluster.start(laggingId);
+        cluster.run(5000);
+        assertThat(raft.isRecovered()).isFalse();
+    }
+
+    private RaftNode restartWithoutEvidence() {
+        cluster.isWitnessReachable = false;
+        cluster.crash(leaderId);
+        cluster.crash(followerId);
+        cluster.start(followerId);
+        cluster.run(5000);
+        return cluster.getRaft(followerId);
+    }
+
     @Test
     void queryTermExceedsForgottenVotesAfterTheClockMovedBack() {
         cluster.hasRolledBackDisk = true;
