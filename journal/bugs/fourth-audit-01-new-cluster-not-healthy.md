@@ -2,11 +2,21 @@
 
 State: open.
 
-**Symptom.** `TMPDIR=/dev/shm bin/audit --clusters 8 --faults 200` **failed** on 3c9664cf, in its only run, after 15 faults and 296,507 acknowledgments. In six exchanges the new cluster was not healthy within 120 s,
-and in one a gateway. In the eighth the audit ended with an exception. It reported no loss. The one status that was read in detail showed no state and no leader.
+**Symptom.** `TMPDIR=/dev/shm bin/audit --clusters 8 --faults 200` **failed** twice. Neither run reported a loss.
 
-**Cause.** Not traced. The run had a lowered priority beside builds, so it may be [kb15](kb15-handoff-on-starved-cpus.md).
+| Build | Beside | Faults | Acknowledgments | Exchanges that failed |
+| --- | --- | --- | --- | --- |
+| 3c9664cf | Builds, with a lowered priority | 15 | 296,507 | 8: six new clusters and a gateway were not healthy within 120 s, and the audit had one exception |
+| 4cdfed6d | Builds and other exchanges, at a load average of over 170 | 73 | 715,764 | 6, as follows |
 
-**No fix was tried.**
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 3, 5 | The new cluster never loaded a state. It loads only the latest checkpoint that it knows as registered. On starved CPUs that was 2 to 6 epochs of 2 s behind the old cluster, which keeps two snapshots | Open |
+| 2, 4 | Blue aborted each handoff. The reason that was read was green's lag, which is [kb15](kb15-handoff-on-starved-cpus.md) | Open |
+| 7 | `lose_disk_of_quorum` empties the disks of an operator and of all gateways. Since [kb02](kb02-old-disk-trusted-after-timeout.md), the others then wait for a declaration, and the audit made none | Fixed in the audit. It now requires that wait and the refusal of orders, and then declares the loss. That found [fifth-audit-01](fifth-audit-01-late-answer-withdraws-recovery-alarm.md) |
+| 6 | A gateway closed a login that its silent leader had not answered, and the audit's set-up ended | Fixed in the audit. It reconnects after `SESSION_LOST`, as the protocol says, and after no other reason |
 
-**Test.** None.
+**No fix was tried** for the first two. A longer list of registered checkpoints would not help, since the older ones are deleted too, and loading an unregistered one would give up a safety check.
+With the default epoch the registry would have to lag by minutes.
+
+**Test.** None that is deterministic.

@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
-from audit.client.connection import Connection
+from audit.client.connection import Connection, SessionLostError
 from audit.client.protocol import LoginStatus
 from audit.client.registry import Registry
 from audit.cluster.deployment import Deployment
@@ -76,7 +76,10 @@ class Context:
         secret = self.deployment.derive_api_secret(key_id)
         while True:
             with contextlib.closing(await self.open_connection(gateway_index)) as connection:
-                status = (await connection.log_in(key_id, secret, slot, cancel_on_disconnect)).status
+                try:
+                    status = (await connection.log_in(key_id, secret, slot, cancel_on_disconnect)).status
+                except SessionLostError:
+                    status = LoginStatus.UNAVAILABLE
                 if status == LoginStatus.ACCEPTED:
                     yield connection
                     return

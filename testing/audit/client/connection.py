@@ -14,6 +14,10 @@ from audit.client.protocol import CloseReason, Feed, LoginReply, LoginStatus, Re
 SILENCE_TIMEOUT_S = 7.0
 
 
+class SessionLostError(ConnectionError):
+    """The gateway ended a login with SESSION_LOST, after which a client reconnects."""
+
+
 class Connection:
     """Every loss of the connection, silence included, raises OSError."""
 
@@ -75,7 +79,12 @@ class Connection:
     async def log_in(self, key_id: int, secret: str, slot: int, cancel_on_disconnect: bool = False) -> LoginReply:
         number = time.time_ns() // 1000
         self.send_message(protocol.encode_login(key_id, secret, slot, number, self.challenge, cancel_on_disconnect))
-        reply = protocol.decode_login_reply(await self.receive_reply(Template.LOGIN_REPLY))
+        message = await self.receive_reply(Template.LOGIN_REPLY, Template.CLOSING)
+        if message[1] == Template.CLOSING:
+            reason, text = protocol.decode_closing(message)
+            error_type = SessionLostError if reason == CloseReason.SESSION_LOST else ConnectionError
+            raise error_type(f"the gateway closed the login of key={key_id} with reason={reason.name}: {text}")
+        reply = protocol.decode_login_reply(message)
         if reply.status == LoginStatus.ACCEPTED:
             self.next_sequence = reply.last_sequence + 1
         return reply

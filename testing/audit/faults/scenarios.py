@@ -230,6 +230,20 @@ class Scenarios:
                 self._history.report_violation(
                     "P12", f"server={returning.name} votes, although it cannot have caught up"
                 )
+        if fault == injector.wipe_disks:
+            await self._declare_lost(returning, holders)
+
+    async def _declare_lost(self, lost: Server, holders: list[Server]) -> None:
+        """P12: the restarted holders have no witness against a rollback, so they refuse orders until a declaration."""
+        for server in holders:
+            async with self._context.require_completion("P12", f"server={server.name} waiting for {lost.name}"):
+                while lost.name not in (await server.fetch_status()).get("awaitedServers", []):
+                    await asyncio.sleep(0.1)
+        await self.check_outage("P12", 1)
+        completed = await self._deployment.run_command("declare-lost", lost.name, "--accept-loss")
+        self._history.check_equal(
+            "P8", f"exit code of declare-lost, output={completed.stdout}", completed.returncode, 0
+        )
 
     async def fail_gateways(self) -> None:
         count = self._generator.choice((1, 1, len(self._deployment.gateways)))
