@@ -13,7 +13,7 @@ after a gap in its receipts, and one rotation before it deletes a file of receip
 lacks. The table `replaced_wallet_deposits` records that, so a second loss debits no wallet twice and forgets none.
 
 The sums end at a checkpoint, because a later deposit that no receipt lists may not be credited, and its owner would then pay for nothing. The old deposits' numbers still
-go to the insurance fund and are listed as `NOT restored`, and their request ids are lost, so a repetition of one is a new deposit.
+go to the insurance fund and are listed as `NOT restored`. [fourth-ops-02](fourth-ops-02-repeated-deposit-executes-twice.md) covers their request ids.
 
 **Cost.** One route, one field in a deposit receipt, and one table, whose rows an earlier release cannot replay. About 40 bytes for each wallet on each operator,
 which a new operator fetches at 500 wallets for each renewal of its receipt.

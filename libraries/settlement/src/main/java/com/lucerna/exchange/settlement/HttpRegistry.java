@@ -127,9 +127,15 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public DepositReceipt getWalletTotals(long checkpointedNumber, long afterAccountId) {
+    public DepositReceipt.Page getWalletTotals(long checkpointedNumber, long afterAccountId) {
         return client.getResource(
-                "wallettotals/" + checkpointedNumber + "?after=" + afterAccountId, DepositReceipt.class);
+                "wallettotals/" + checkpointedNumber + "?after=" + afterAccountId, DepositReceipt.Page.class);
+    }
+
+    @Override
+    public DepositReceipt.Page getFundings(long checkpointedNumber, long afterNumber) {
+        return client.getResource(
+                "fundings/" + checkpointedNumber + "?after=" + afterNumber, DepositReceipt.Page.class);
     }
 
     @Override

@@ -67,10 +67,16 @@ public interface Registry {
     DepositReceipt.Page getDepositReceipts(long afterNumber);
 
     /**
-     * Returns a receipt without entries, with the totals of the next wallets after {@code afterAccountId} up to at least deposit
+     * Returns receipts without entries, with the totals of the next wallets after {@code afterAccountId} up to at least deposit
      * {@code checkpointedNumber}. Over HTTP it needs an operator's certificate.
      */
-    DepositReceipt getWalletTotals(long checkpointedNumber, long afterAccountId);
+    DepositReceipt.Page getWalletTotals(long checkpointedNumber, long afterAccountId);
+
+    /**
+     * Returns receipts without entries, with the next fundings that ended after deposit {@code afterNumber}, up to at least deposit
+     * {@code checkpointedNumber}. Over HTTP it needs an operator's certificate.
+     */
+    DepositReceipt.Page getFundings(long checkpointedNumber, long afterNumber);
 
     /** Presents a receipt. If the registry lacks its deposits, it restores them when the administrator accepts the loss. */
     DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt);

@@ -75,7 +75,7 @@ final class ConfirmingRoutes implements Routes {
             }
             case "POST approvals", "POST announcements" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
-            case "GET wallettotals/{id}" -> checkOperator(source);
+            case "GET wallettotals/{id}", "GET fundings/{id}" -> checkOperator(source);
             case "POST keychanges" -> {
                 checkOperator(source);
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, false);

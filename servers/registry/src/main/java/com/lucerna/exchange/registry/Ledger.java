@@ -38,10 +38,14 @@ final class Ledger {
     static final int MAX_ACCOUNT_ID = (1 << 22) - 1;
 
     private final JournaledTables tables;
+    private final FundingTable fundings;
+    private final WalletRequests walletRequests;
     private final RegistryGenesis genesis;
 
-    Ledger(JournaledTables tables, RegistryGenesis genesis) {
+    Ledger(JournaledTables tables, FundingTable fundings, WalletRequests walletRequests, RegistryGenesis genesis) {
         this.tables = tables;
+        this.fundings = fundings;
+        this.walletRequests = walletRequests;
         this.genesis = genesis;
     }
 
@@ -97,20 +101,20 @@ final class Ledger {
         checkRange("number of grants", request.grants().size(), 1, FundingRequest.MAX_GRANT_COUNT);
         byte[] message = request.encodeMessage(genesis.exchangeId());
         authorizeFunding(request.signature(), message);
-        String requestDigest = Digest.computeSha256(message).toString();
-        Optional<String> earlierDigest = tables.findRow(
-                row -> row.getString(1),
-                "SELECT request_digest FROM fundings WHERE request_id = ?",
-                request.requestId());
-        if (earlierDigest.isEmpty()) {
+        Digest requestDigest = Digest.computeSha256(message);
+        Optional<DepositReceipt.Funding> earlier = fundings.findExecution(request.requestId(), requestDigest);
+        if (earlier.isEmpty()) {
             applyGrants(request.grants());
-            tables.putRow("fundings", request.requestId(), requestDigest, getLastDepositNumber());
-        } else if (!earlierDigest.get().equals(requestDigest)) {
-            throw new RegistryRefusalException(
-                    RefusalCode.REQUEST_ID_REUSED, "requestId=" + request.requestId() + " had different grants");
+            fundings.putFunding(new DepositReceipt.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
+            return new FundingReceipt(getLastDepositNumber());
         }
-        return new FundingReceipt(
-                tables.queryLong("SELECT last_deposit_number FROM fundings WHERE request_id = ?", request.requestId()));
+        if (fundings.hasUnpaidWallets(request.requestId())) {
+            applyGrants(request.grants().stream()
+                    .map(grant -> new Grant(grant.accountId(), grant.walletAmount(), 0))
+                    .toList());
+            fundings.markWalletsPaid(request.requestId());
+        }
+        return new FundingReceipt(earlier.get().lastDepositNumber());
     }
 
     Deposit depositFunds(DepositRequest request) {
@@ -121,11 +125,7 @@ final class Ledger {
                     RefusalCode.UNAUTHORIZED,
                     "the authenticator is not from the wallet key of accountId=" + request.accountId());
         }
-        Optional<Deposit> earlier = tables.findRow(
-                Ledger::mapDeposit,
-                "SELECT number, account_id, amount FROM deposits WHERE account_id = ? AND request_id = ?",
-                request.accountId(),
-                request.requestId());
+        Optional<Deposit> earlier = walletRequests.findDeposit(request.accountId(), request.requestId());
         if (earlier.isPresent()) {
             if (earlier.get().amount() != request.amount()) {
                 throw new RegistryRefusalException(
@@ -135,6 +135,7 @@ final class Ledger {
             }
             return earlier.get();
         }
+        walletRequests.checkOutsideLostRanges(request.accountId(), request.requestId());
         if (request.amount() > wallet.balance()) {
             throw new RegistryRefusalException(
                     RefusalCode.INSUFFICIENT_FUNDS,

@@ -68,6 +68,9 @@ final class RegistryRoutes implements Routes {
             case "GET wallettotals/{id}" ->
                 registry.getWalletTotals(
                         parseLong("number", path.group(2)), parsePage(uri).after());
+            case "GET fundings/{id}" ->
+                registry.getFundings(
+                        parseLong("number", path.group(2)), parsePage(uri).after());
             case "POST depositreceipts" -> registry.postDepositReceipt(parseJson(body, DepositReceipt.class));
             case "GET clusterreceipts" -> registry.getClusterReceipt();
             case "POST clusterreceipts" -> {

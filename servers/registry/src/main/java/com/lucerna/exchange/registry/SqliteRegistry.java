@@ -55,13 +55,20 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     public SqliteRegistry(MirroredJournal journal, RegistryGenesis genesis) {
         this.genesis = genesis;
         tables = new JournaledTables(journal, genesis.exchangeId(), readSchema());
-        ledger = new Ledger(tables, genesis);
+        var fundings = new FundingTable(tables);
+        var walletRequests = new WalletRequests(tables);
+        ledger = new Ledger(tables, fundings, walletRequests, genesis);
         clusters = new ClusterTable(tables, genesis);
         checkpoints = new CheckpointTable(tables, ledger);
         keys = new KeyTable(tables);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
         clusterReceipts = new ClusterReceipts(clusters, receipts, genesis.walletMasterSecret());
-        depositReceipts = new DepositReceipts(ledger, new WalletTotals(tables), genesis.walletMasterSecret());
+        depositReceipts = new DepositReceipts(
+                ledger,
+                fundings,
+                walletRequests,
+                new WalletTotals(tables, walletRequests),
+                genesis.walletMasterSecret());
     }
 
     /** Creates a registry that loses its contents when it is closed, for tests. */
@@ -156,8 +163,13 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public DepositReceipt getWalletTotals(long checkpointedNumber, long afterAccountId) {
-        return computeReadOnly(() -> depositReceipts.createTotalsReceipt(checkpointedNumber, afterAccountId));
+    public DepositReceipt.Page getWalletTotals(long checkpointedNumber, long afterAccountId) {
+        return computeReadOnly(() -> depositReceipts.createTotalsPage(checkpointedNumber, afterAccountId));
+    }
+
+    @Override
+    public DepositReceipt.Page getFundings(long checkpointedNumber, long afterNumber) {
+        return computeReadOnly(() -> depositReceipts.createFundingsPage(checkpointedNumber, afterNumber));
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.List;
  * The sum of each wallet's deposits, including lost ones whose numbers went to the insurance fund. Each {@code lastNumber} is at
  * least {@link #getLastReplacedNumber}. The caller holds a transaction.
  */
-record WalletTotals(JournaledTables tables) {
+record WalletTotals(JournaledTables tables, WalletRequests requests) {
     long getLastReplacedNumber() {
         return tables.queryLong("SELECT max(last_number) FROM replaced_wallet_deposits");
     }
@@ -16,7 +16,7 @@ record WalletTotals(JournaledTables tables) {
     /** Returns the first {@code limit} nonzero totals after {@code afterAccountId}. The inner limit ends the scan of the index. */
     List<DepositReceipt.WalletTotal> listTotals(long lastNumber, long afterAccountId, int limit) {
         return tables.queryRows(
-                row -> new DepositReceipt.WalletTotal(row.getInt(1), row.getLong(2)),
+                row -> requests.createTotal(row.getInt(1), row.getLong(2), lastNumber),
                 """
                 SELECT account_id, sum(amount) FROM (
                     SELECT * FROM (

@@ -16,11 +16,13 @@ CREATE TABLE deposits (
     request_id INTEGER
 ) STRICT;
 CREATE UNIQUE INDEX deposits_by_request ON deposits (account_id, request_id) WHERE request_id IS NOT NULL;
+-- Without a primary key, the rowid gives the order of the journal.
 CREATE TABLE fundings (
-    request_id INTEGER PRIMARY KEY,
+    request_id INTEGER NOT NULL UNIQUE,
     request_digest TEXT NOT NULL,
     last_deposit_number INTEGER NOT NULL
 ) STRICT;
+CREATE INDEX fundings_by_deposit ON fundings (last_deposit_number);
 CREATE TABLE checkpoints (
     epoch INTEGER PRIMARY KEY,
     certificate BLOB NOT NULL
@@ -56,3 +58,23 @@ CREATE TABLE replaced_wallet_deposits (
     amount INTEGER NOT NULL CHECK (amount > 0),
     last_number INTEGER NOT NULL
 ) STRICT;
+CREATE TABLE restored_fundings (
+    request_id INTEGER PRIMARY KEY,
+    has_paid_wallets INTEGER NOT NULL
+) STRICT;
+CREATE TABLE restored_requests (
+    account_id INTEGER NOT NULL,
+    request_id INTEGER NOT NULL,
+    number INTEGER NOT NULL,
+    amount INTEGER NOT NULL CHECK (amount > 0),
+    PRIMARY KEY (account_id, request_id)
+) STRICT;
+CREATE TABLE lost_request_ranges (
+    account_id INTEGER NOT NULL,
+    min_request_id INTEGER NOT NULL,
+    max_request_id INTEGER NOT NULL,
+    PRIMARY KEY (account_id, min_request_id, max_request_id)
+) STRICT;
+CREATE VIEW wallet_requests AS
+    SELECT account_id, request_id, number, amount FROM deposits INDEXED BY deposits_by_request WHERE request_id IS NOT NULL
+    UNION ALL SELECT account_id, request_id, number, amount FROM restored_requests;

@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositReceiptFile;
+import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalReceipt;
@@ -33,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -263,7 +266,6 @@ class DepositRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-ops-01-repeated-funding-credited-twice", message = "after the repeated funding")
     void repeatedFundingDoesNotRepeatItsRestoredDeposit() {
         var funding = FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 300, 500)));
         registry.fundAccounts(funding);
@@ -279,7 +281,6 @@ class DepositRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-ops-02-repeated-deposit-executes-twice", message = "the repeated deposit")
     void repeatedDepositFromBeforeThePresentClusterHasNoEffect() {
         Deposit deposit = depositFunds(1, 30);
         new ReceiptFile(createRegistryWithCheckpointedNumber(deposit.number()), directory).renewReceipt();
@@ -287,6 +288,169 @@ class DepositRecoveryTest {
         registry.acceptLoss();
 
         assertThat(depositFunds(1, 30)).as("the repeated deposit").isEqualTo(deposit);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedCheckpointedFundingPaysOnlyItsWalletAmountsAfterEachLoss(boolean isOperatorNew) {
+        var checkpointedNumber = new AtomicLong();
+        var operator = new ReceiptFile(createCheckpointingRegistry(checkpointedNumber), directory);
+        var funding = FundingRequest.createFaucetRequest(2, Collections.nCopies(600, new Grant(ACCOUNT_ID, 1, 5)));
+        FundingReceipt receipt = registry.fundAccounts(funding);
+        // This one ends at the same deposit number, and has a lower request id.
+        registry.fundAccounts(FundingRequest.createFaucetRequest(0, List.of(new Grant(8, 1, 0))));
+        if (!isOperatorNew) {
+            operator.renewReceipt();
+        }
+        checkpointedNumber.set(receipt.lastDepositNumber());
+        depositFunds(1, 30);
+        long depositedTotal = registry.getStatus().depositedTotal();
+
+        for (int lossCount = 1; lossCount <= 2; lossCount++) {
+            operator.renewReceipt();
+            rollBackAndPresentReceipts(directory);
+            registry.acceptLoss();
+
+            assertThatThrownBy(() -> registry.fundAccounts(
+                            FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 1, 5)))))
+                    .hasMessageContaining("had different grants");
+            assertThat(registry.fundAccounts(funding)).isEqualTo(receipt);
+            registry.close();
+            startRegistry();
+            assertThat(registry.fundAccounts(funding)).isEqualTo(receipt);
+            assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(670);
+            assertThat(registry.getStatus().depositedTotal()).isEqualTo(depositedTotal);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresMoreFundingsThanOnePageHoldsAndRepeatsNoneOfTheBackup(boolean isCheckpointed) {
+        List<FundingRequest> fundings = LongStream.rangeClosed(1, DepositReceipt.MAX_ENTRY_COUNT + 2)
+                .mapToObj(id -> FundingRequest.createFaucetRequest(id, List.of(new Grant(ACCOUNT_ID, 100, 1))))
+                .toList();
+        List<FundingReceipt> receipts =
+                fundings.stream().map(registry::fundAccounts).toList();
+        var operator = new ReceiptFile(
+                isCheckpointed ? createRegistryWithCheckpointedNumber(fundings.size()) : registry, directory);
+        operator.renewReceipt();
+        operator.renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        assertThat(fundings.stream().map(registry::fundAccounts).toList()).isEqualTo(receipts);
+        assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(100L * fundings.size());
+    }
+
+    @Test
+    void refusesTheRepetitionOfAPartlyRestoredFundingAfterEachLoss() {
+        var funding = FundingRequest.createFaucetRequest(2, Collections.nCopies(600, new Grant(ACCOUNT_ID, 1, 5)));
+        registry.fundAccounts(funding);
+        new ReceiptFile(registry, directory).renewReceipt();
+        new DepositReceiptFile(directory.resolve("registry-deposits.jsonl"))
+                .replaceReceipts(registry.getDepositReceipts(0).receipts().subList(0, 1));
+
+        for (int lossCount = 1; lossCount <= 2; lossCount++) {
+            rollBackAndPresentReceipts(directory);
+            registry.acceptLoss();
+
+            assertThatThrownBy(() -> registry.fundAccounts(funding))
+                    .isInstanceOf(RegistryRefusalException.class)
+                    .hasMessageContaining("only up to number=500");
+            new ReceiptFile(registry, directory).renewReceipt();
+        }
+    }
+
+    @Test
+    void answersTheLatestCheckpointedDepositsOfAWalletAndRefusesItsOlderIdsAfterEachLoss() {
+        registry.fundAccounts(FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 900, 0))));
+        backupEntryCount = copies.getFirst().getHead().entryCount();
+        List<Deposit> deposits = LongStream.range(0, 102)
+                .mapToObj(requestId -> depositFunds(requestId, 1))
+                .toList();
+
+        for (int lossCount = 1; lossCount <= 2; lossCount++) {
+            new ReceiptFile(createRegistryWithCheckpointedNumber(103), directory).renewReceipt();
+            rollBackAndPresentReceipts(directory);
+            registry.acceptLoss();
+
+            assertThat(List.of(0, 1))
+                    .allSatisfy(requestId -> assertThatThrownBy(() -> depositFunds(requestId, 1))
+                            .isInstanceOf(RegistryRefusalException.class)
+                            .hasMessageContaining("outside [0, 101]"));
+            IntStream.range(2, 102)
+                    .forEach(requestId -> assertThat(depositFunds(requestId, 1)).isEqualTo(deposits.get(requestId)));
+            assertThatThrownBy(() -> depositFunds(2, 7)).hasMessageContaining("had amount=1");
+            assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(898);
+        }
+        assertThat(depositFunds(102, 1).number()).isEqualTo(104);
+    }
+
+    @Test
+    void acceptsEveryUnusedIdOfAWalletWhoseLostIdsAreAllRestored() {
+        registry.fundAccounts(FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 900, 0))));
+        LongStream.range(0, 110).forEach(index -> depositFunds(2 * index, 1));
+        backupEntryCount = copies.getFirst().getHead().entryCount();
+        Deposit lost = depositFunds(500, 1);
+        new ReceiptFile(createRegistryWithCheckpointedNumber(lost.number()), directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        assertThat(depositFunds(500, 1)).isEqualTo(lost);
+        assertThat(depositFunds(3, 1).number()).isEqualTo(lost.number() + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateReceiptDoesNotRestoreARequestThatWasRepeatedMeanwhile(boolean isFunding, @TempDir Path lateDirectory) {
+        Runnable request = isFunding
+                ? () -> registry.fundAccounts(
+                        FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 0, 10))))
+                : () -> depositFunds(2, 10);
+        depositFunds(1, 30);
+        new ReceiptFile(registry, directory).renewReceipt();
+        registry.fundAccounts(FundingRequest.createFaucetRequest(3, List.of(new Grant(8, 0, 10))));
+        request.run();
+        depositFunds(3, 5);
+        new ReceiptFile(registry, lateDirectory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+        request.run();
+
+        assertThatThrownBy(new ReceiptFile(registry, lateDirectory)::renewReceipt)
+                .hasMessageContaining("lack confirmed entries");
+        registry.acceptLoss();
+
+        assertThat(registry.getDeposits(2, 10))
+                .containsExactly(
+                        new Deposit(3, ACCOUNT_ID, 10),
+                        new Deposit(4, Limits.INSURANCE_ACCOUNT_ID, 10),
+                        new Deposit(5, ACCOUNT_ID, 5));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fourth-ops-02-repeated-deposit-executes-twice", message = "the repeated deposit")
+    void repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt() {
+        Deposit deposit = depositFunds(1, 30);
+        registry.close();
+        copies.forEach(copy -> copy.truncateEntries(backupEntryCount));
+        startRegistry();
+        registry.acceptLoss(deposit.number(), 31);
+
+        assertThat(depositFunds(1, 30)).as("the repeated deposit").isEqualTo(deposit);
+    }
+
+    private Registry createCheckpointingRegistry(AtomicLong checkpointedNumber) {
+        return (Registry) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Registry.class}, (_, method, arguments) -> {
+                    if (!method.getName().equals("getDepositReceipts")) {
+                        return method.invoke(registry, arguments);
+                    }
+                    long afterNumber = Math.max((long) arguments[0], checkpointedNumber.get());
+                    return new DepositReceipt.Page(
+                            checkpointedNumber.get(),
+                            registry.getDepositReceipts(afterNumber).receipts());
+                });
     }
 
     @Test

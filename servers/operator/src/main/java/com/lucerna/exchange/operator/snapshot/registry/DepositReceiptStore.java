@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * Keeps the deposits that no registered checkpoint covers, and the latest covered ones that a wallet has paid. The registry is their
+ * Keeps the deposits that no registered checkpoint covers, and the latest covered ones that complete a request. The registry is their
  * only other record, and it can lose them. A covered deposit stays credited then, so its wallet must be debited again.
  */
 final class DepositReceiptStore {
@@ -105,7 +105,7 @@ final class DepositReceiptStore {
         file.readReceipts(receipt -> {
             if (receipt.getLastNumber() > checkpointedNumber) {
                 keptReceipts.add(receipt);
-            } else if (receipt.entries().stream().anyMatch(DepositReceipt.Entry::isFromWallet)) {
+            } else if (completesRequest(receipt)) {
                 coveredReceipts.add(receipt);
             }
         });
@@ -115,6 +115,13 @@ final class DepositReceiptStore {
         }
         file.replaceReceipts(keptReceipts);
         prunedNumber = checkpointedNumber;
+    }
+
+    /** Returns whether {@code receipt} has a wallet's deposit or the last deposit of a funding. */
+    private static boolean completesRequest(DepositReceipt receipt) {
+        return receipt.entries().stream().anyMatch(DepositReceipt.Entry::isFromWallet)
+                || receipt.fundings().stream()
+                        .anyMatch(funding -> funding.lastDepositNumber() <= receipt.getLastNumber());
     }
 
     /** The totals of one rotation cover the file that the next one deletes. */
