@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -52,7 +53,8 @@ public final class AsyncSession {
     private final Long2ObjectHashMap<CompletableFuture<CommandResult>> pendingCommands = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<PendingQuery<?>> pendingQueries = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<BookSynchronizer> books = new Int2ObjectHashMap<>();
-    private SessionListener accountListener = new SessionListener() {};
+    private final List<SessionListener> accountListeners = new CopyOnWriteArrayList<>();
+    private boolean isAccountFeedRejected;
     private long lastReadPosition;
     private String lastDisconnectReason = "no gateway has answered";
 
@@ -227,9 +229,16 @@ public final class AsyncSession {
         return result;
     }
 
-    /** Gives the events and gaps of the {@code ACCOUNT} feed to {@code listener} too. */
-    public void setAccountListener(SessionListener listener) {
-        accountListener = listener;
+    /**
+     * Runs {@code subscribeAction}, and then gives the events, gaps and subscription replies of the {@code ACCOUNT} feed to
+     * {@code listener} too. Earlier listeners remain, unless the application has unsubscribed from the feed.
+     */
+    public void addAccountListener(SessionListener listener, Runnable subscribeAction) {
+        if (!isAccountFeedRejected && !session.isSubscribed(FeedKind.ACCOUNT, 0)) {
+            accountListeners.clear();
+        }
+        subscribeAction.run();
+        accountListeners.add(listener);
     }
 
     /** Runs {@code action} after {@code delayMs}, which must be positive, unless the session is closed by then. */
@@ -338,6 +347,10 @@ public final class AsyncSession {
 
         @Override
         public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
+            if (feed == FeedKind.ACCOUNT) {
+                isAccountFeedRejected = !isAccepted;
+                accountListeners.forEach(listener -> listener.onSubscription(feed, marketId, isAccepted));
+            }
             if (isAccepted) {
                 observer.onSubscription(feed, marketId, true);
             } else {
@@ -358,7 +371,9 @@ public final class AsyncSession {
                 book.handleEvent(buffer, offset, length);
             }
             if (feed == FeedKind.ACCOUNT) {
-                accountListener.onEvent(feed, templateId, buffer, offset, length);
+                for (SessionListener listener : accountListeners) {
+                    listener.onEvent(feed, templateId, buffer, offset, length);
+                }
             }
             observer.onEvent(feed, templateId, buffer, offset, length);
         }
@@ -370,7 +385,7 @@ public final class AsyncSession {
                 book.restartSnapshot();
             }
             if (feed == FeedKind.ACCOUNT) {
-                accountListener.onStreamGap(feed, marketId, isMarked);
+                accountListeners.forEach(listener -> listener.onStreamGap(feed, marketId, isMarked));
             }
             observer.onStreamGap(feed, marketId, isMarked);
         }

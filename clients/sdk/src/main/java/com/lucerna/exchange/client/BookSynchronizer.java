@@ -56,7 +56,7 @@ final class BookSynchronizer {
     void addUpdateHandler(Consumer<OrderBookReplica> onUpdate) {
         updateHandlers.add(onUpdate);
         if (isComplete()) {
-            onUpdate.accept(attempt.book);
+            callListener(() -> onUpdate.accept(attempt.book));
         }
     }
 

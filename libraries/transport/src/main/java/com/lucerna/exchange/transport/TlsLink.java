@@ -192,8 +192,7 @@ final class TlsLink extends Selectable implements Link {
     private void announceOpen() {
         state = State.OPEN;
         isAnnounced = true;
-        isReadPending = true;
-        schedule();
+        scheduleRead();
         listener.onOpen(this);
         if (peerCertificate != null) {
             network.startRevocationChecks();
@@ -233,8 +232,7 @@ final class TlsLink extends Selectable implements Link {
     @Override
     public void setReadEnabled(boolean isEnabled) {
         if (isEnabled && !isReadEnabled && state == State.OPEN) {
-            isReadPending = true;
-            schedule();
+            scheduleRead();
         }
         // The epoll interest is withdrawn only if input arrives meanwhile, which saves two system calls otherwise.
         isReadEnabled = isEnabled;
@@ -417,6 +415,11 @@ final class TlsLink extends Selectable implements Link {
         }
     }
 
+    private void scheduleRead() {
+        isReadPending = true;
+        schedule();
+    }
+
     private void readInput() {
         ByteQueue input = undeliveredInput != null ? undeliveredInput : buffers.plaintextInput;
         String endReason = null;
@@ -459,7 +462,13 @@ final class TlsLink extends Selectable implements Link {
                 return;
             }
             input.consume(FRAME_HEADER_BYTES + length);
-            listener.onFrame(this, buffer, offset + FRAME_HEADER_BYTES, length);
+            try {
+                listener.onFrame(this, buffer, offset + FRAME_HEADER_BYTES, length);
+            } catch (RuntimeException | Error failure) {
+                // No epoll event announces the frames that remain in the input.
+                scheduleRead();
+                throw failure;
+            }
         }
     }
 

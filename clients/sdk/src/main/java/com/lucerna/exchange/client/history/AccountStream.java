@@ -9,6 +9,7 @@ import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import org.agrona.DirectBuffer;
  */
 public final class AccountStream implements SessionListener {
     private static final int RETRY_DELAY_MS = 250;
+    private static final int RESUBSCRIBE_DELAY_MS = 1_000;
 
     /** Older waiting events are dropped, and read from the archive too. */
     private static final int MAX_WAITING_EVENTS = 65_536;
@@ -34,7 +36,7 @@ public final class AccountStream implements SessionListener {
         /** Reports events that neither the operators nor an archive hold, so the account must be read anew. */
         void onMissingEvents(long firstSequence, long lastSequence);
 
-        /** Reports that the stream waits, because an attempt to read earlier events failed. Another follows. */
+        /** Reports that the stream waits, because an attempt to subscribe or to read earlier events failed. Another follows. */
         default void onDelay(Throwable cause) {}
     }
 
@@ -44,6 +46,7 @@ public final class AccountStream implements SessionListener {
     private long nextSequence;
     private boolean isRecovering;
     private boolean isRecoveryDue;
+    private boolean isResubscribeScheduled;
 
     private AccountStream(AsyncSession session, long nextSequence, Listener listener) {
         this.session = session;
@@ -51,7 +54,7 @@ public final class AccountStream implements SessionListener {
         this.listener = listener;
     }
 
-    /** Starts the session's only stream at {@code fromSequence}, or at the next event if that is 0. */
+    /** Starts a stream at {@code fromSequence}, or at the next event if that is 0. A session's streams share one subscription. */
     public static CompletableFuture<AccountStream> startStream(
             AsyncSession session, long fromSequence, Listener listener) {
         return session.readAccount()
@@ -61,28 +64,61 @@ public final class AccountStream implements SessionListener {
     static AccountStream startStream(AsyncSession session, long lastSequence, long fromSequence, Listener listener) {
         ConfigChecks.checkRange("fromSequence", fromSequence, 0, lastSequence + 1);
         var stream = new AccountStream(session, fromSequence == 0 ? lastSequence + 1 : fromSequence, listener);
-        if (session.getSession().findNextSequence(FeedKind.ACCOUNT, 0).isPresent()) {
-            stream.joinSubscription();
-        } else {
-            session.getSession().subscribe(FeedKind.ACCOUNT, 0, stream.nextSequence);
-        }
-        session.setAccountListener(stream);
+        session.addAccountListener(stream, stream::subscribeToFeed);
         return stream;
+    }
+
+    private void subscribeToFeed() {
+        if (session.getSession().findNextSequence(FeedKind.ACCOUNT, 0).isPresent()) {
+            joinSubscription();
+        } else {
+            long lastWaitingSequence =
+                    waitingEvents.isEmpty() ? 0 : waitingEvents.getLast().sequence();
+            session.getSession().subscribe(FeedKind.ACCOUNT, 0, Math.max(nextSequence, lastWaitingSequence + 1));
+        }
     }
 
     /** A replacement would make the session's listener skip or repeat events, so the archive supplies those before the feed's. */
     private void joinSubscription() {
         ExchangeSession feed = session.getSession();
         feed.subscribe(FeedKind.ACCOUNT, 0, 0);
-        var _ = feed.getSubscriptionStart(FeedKind.ACCOUNT, 0).thenRun(() -> {
+        var _ = feed.getSubscriptionStart(FeedKind.ACCOUNT, 0).thenAccept(isRunning -> {
+            if (!isRunning) {
+                return;
+            }
             long feedSequence = feed.findNextSequence(FeedKind.ACCOUNT, 0).orElse(0);
-            if (feedSequence == 0) {
+            if (feedSequence == 0 || isRecovering) {
                 onStreamGap(FeedKind.ACCOUNT, 0, false);
-            } else if (!isRecovering) {
+            } else {
                 isRecovering = true;
                 recoverThrough(feedSequence - 1);
             }
         });
+    }
+
+    /** A gateway rejects the subscription while the account is at its limit of streams there, which can change. */
+    @Override
+    public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
+        if (!isAccepted) {
+            scheduleResubscribe(new ExchangeException.QueryRejected(ResultCode.NOT_PERMITTED));
+        }
+    }
+
+    private void scheduleResubscribe(RuntimeException cause) {
+        if (isResubscribeScheduled) {
+            return;
+        }
+        isResubscribeScheduled = true;
+        session.scheduleTask(RESUBSCRIBE_DELAY_MS, () -> {
+            isResubscribeScheduled = false;
+            try {
+                subscribeToFeed();
+            } catch (IllegalStateException conflict) {
+                // The application has subscribed to FILLS meanwhile.
+                scheduleResubscribe(conflict);
+            }
+        });
+        callListener(() -> listener.onDelay(cause));
     }
 
     @Override

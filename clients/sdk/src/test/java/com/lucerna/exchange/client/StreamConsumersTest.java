@@ -1,0 +1,201 @@
+package com.lucerna.exchange.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
+import com.lucerna.exchange.client.history.AccountEvent;
+import com.lucerna.exchange.client.history.AccountStream;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
+import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.Test;
+
+/** Account streams and book callbacks that share a subscription, or lose it. */
+final class StreamConsumersTest {
+    private static final int RESUBSCRIBE_DELAY_MS = 1_000;
+
+    private static final class StreamRecorder implements AccountStream.Listener {
+        final List<String> calls = new ArrayList<>();
+
+        @Override
+        public void onEvent(AccountEvent event) {
+            calls.add("event " + event.sequence());
+        }
+
+        @Override
+        public void onMissingEvents(long firstSequence, long lastSequence) {
+            calls.add("missing");
+        }
+
+        @Override
+        public void onDelay(Throwable cause) {
+            calls.add(cause.getClass().getSimpleName());
+        }
+    }
+
+    private final SessionFixture fixture = new SessionFixture();
+    private final ExchangeSession session = fixture.session.getSession();
+    private final MessageWriter writer = new MessageWriter();
+    private ScriptedLink link = fixture.orderLink;
+
+    @Test
+    void deliversEventsToEveryAccountStream() {
+        StreamRecorder first = startStream(6);
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        deliverEvent(7);
+
+        StreamRecorder second = startStream(7);
+        deliverEvent(8);
+
+        assertThat(first.calls).containsExactly("event 7", "event 8");
+        assertThat(second.calls).containsExactly("event 8");
+    }
+
+    @Test
+    void doesNotResumeAnUnsubscribedStreamWithALaterOne() {
+        StreamRecorder first = startStream(6);
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        session.unsubscribe(FeedKind.ACCOUNT, 0);
+
+        StreamRecorder second = startStream(6);
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        deliverEvent(7);
+
+        assertThat(first.calls).isEmpty();
+        assertThat(second.calls).containsExactly("event 7");
+    }
+
+    @Test
+    void repeatsARejectedSubscription() {
+        StreamRecorder stream = startStream(6);
+
+        rejectSubscribe(7);
+        rejectSubscribe(7);
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        deliverEvent(7);
+
+        assertThat(stream.calls).containsExactly("QueryRejected", "QueryRejected", "event 7");
+    }
+
+    @Test
+    void resumesEveryStreamAfterARejectionAtTheNextGateway() {
+        List<StreamRecorder> streams = List.of(startStream(6), startStream(6));
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        deliverEvent(7);
+
+        session.connect();
+        link = fixture.answerLogin(LoginStatus.ACCEPTED);
+        rejectSubscribe(8);
+        answerSubscribe(8, SubscriptionStatus.ACTIVE);
+        deliverEvent(8);
+
+        assertThat(streams)
+                .allSatisfy(stream -> assertThat(stream.calls).containsExactly("event 7", "QueryRejected", "event 8"));
+    }
+
+    @Test
+    void keepsARejectedStreamWhenAnotherOneStarts() {
+        StreamRecorder first = startStream(6);
+        answerSubscribe(7, SubscriptionStatus.REJECTED);
+
+        StreamRecorder second = startStream(6);
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        fixture.advanceTime(RESUBSCRIBE_DELAY_MS);
+        deliverEvent(7);
+
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(first.calls).containsExactly("QueryRejected", "event 7");
+        assertThat(second.calls).containsExactly("event 7");
+    }
+
+    @Test
+    void delaysARejectedStreamWhileTheSessionHasTheFillsFeed() {
+        StreamRecorder stream = startStream(6);
+        answerSubscribe(7, SubscriptionStatus.REJECTED);
+
+        session.subscribe(FeedKind.FILLS, 0, 0);
+        fixture.advanceTime(RESUBSCRIBE_DELAY_MS);
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).hasSize(1);
+        session.unsubscribe(FeedKind.FILLS, 0);
+        fixture.advanceTime(RESUBSCRIBE_DELAY_MS);
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        deliverEvent(7);
+
+        assertThat(stream.calls).containsExactly("QueryRejected", "IllegalStateException", "event 7");
+    }
+
+    @Test
+    void doesNotPropagateTheExceptionOfACallbackForACompleteBook() {
+        List<Long> sequences = new ArrayList<>();
+        fixture.session.watchBook(1, book -> sequences.add(book.getSequence()));
+        BookReplyEncoder page = writer.begin(new BookReplyEncoder()).marketId(1).sequence(5);
+        page.ordersCount(0);
+        answerRead(page.putCursor(new byte[0], 0, 0));
+
+        fixture.session.watchBook(1, book -> {
+            sequences.add(book.getSequence());
+            throw new IllegalStateException("the callback fails");
+        });
+
+        assertThat(sequences).containsExactly(5L, 5L);
+    }
+
+    /** Starts a stream at the event after {@code lastSequence}. */
+    private StreamRecorder startStream(long lastSequence) {
+        var recorder = new StreamRecorder();
+        var start = AccountStream.startStream(fixture.session, 0, recorder);
+        AccountReplyEncoder account = writer.begin(new AccountReplyEncoder()).sequence(lastSequence);
+        account.positionsCount(0);
+        answerRead(account);
+        assertThat(start).isCompleted();
+        return recorder;
+    }
+
+    private void answerRead(MessageEncoderFlyweight message) {
+        int length = MessageWriter.getMessageLength(message);
+        long readId = Messages.wrapDecoder(new ReadDecoder(), takeOnlyFrame(ReadDecoder.TEMPLATE_ID), 0)
+                .readId();
+        link.deliver(new ReadReplyEncoder(), reply -> reply.readId(readId).putReply(writer.getBuffer(), 0, length));
+        fixture.advanceTime(1);
+    }
+
+    private void rejectSubscribe(long expectedFromSequence) {
+        answerSubscribe(expectedFromSequence, SubscriptionStatus.REJECTED);
+        fixture.advanceTime(RESUBSCRIBE_DELAY_MS);
+    }
+
+    private void answerSubscribe(long expectedFromSequence, SubscriptionStatus status) {
+        DirectBuffer frame = takeOnlyFrame(SubscribeDecoder.TEMPLATE_ID);
+        assertThat(Messages.wrapDecoder(new SubscribeDecoder(), frame, 0).fromSequence())
+                .isEqualTo(expectedFromSequence);
+        link.deliver(
+                new SubscriptionReplyEncoder(),
+                reply -> reply.feed(FeedKind.ACCOUNT).status(status).nextSequence(expectedFromSequence));
+        fixture.advanceTime(1);
+    }
+
+    private DirectBuffer takeOnlyFrame(int templateId) {
+        fixture.advanceTime(1);
+        List<DirectBuffer> frames = link.takeFrames(templateId);
+        assertThat(frames).as("templateId=%d", templateId).hasSize(1);
+        return frames.getFirst();
+    }
+
+    private void deliverEvent(long sequence) {
+        link.deliver(new BalanceEventEncoder(), event -> event.sequence(sequence));
+        fixture.advanceTime(1);
+    }
+}
