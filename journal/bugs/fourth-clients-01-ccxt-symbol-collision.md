@@ -1,6 +1,6 @@
 # fourth-clients-01: two symbols with one base asset are one market to CCXT
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -8,6 +8,10 @@ Found by an independent model tester, on real processes.
 
 **Cause.** `ExchangeInfo` removes the quote asset from each symbol, and nothing keeps the results unique.
 
-**No fix was tried.**
+**Fix.** Base assets are assigned in the order of the market ids, and one that is taken gets `_<market id>` appended until it is unique. The comparison is CCXT's: in upper case, and with its aliases, such as `XBT` for `BTC`. A delisted market keeps its name.
 
-**Test.** `MarketChangeTest.givesEachMarketItsOwnBaseAsset`, an expected failure.
+`SOL/USDT` keeps the base asset `SOL/`. CCXT placed, listed and cancelled orders as `SOL//USDT:USDT` on real processes, and another name would break such programs.
+
+**Cost.** Where two markets already collide, the CCXT symbol moves from the later to the earlier one. A market records no time of listing, so one that the SDK lists with an unused lower id takes the name.
+
+**Test.** `MarketChangeTest.givesEachMarketItsOwnBaseAsset`, `keepsEachBaseAssetWhenLaterMarketsAreListed`.

@@ -5,7 +5,12 @@ import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.webapi.call.Json;
 import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,6 +25,9 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
     /** The delivery date that marks a perpetual contract. */
     private static final long NO_DELIVERY_DATE = 4_133_404_800_000L;
 
+    /** The asset names that CCXT replaces by others. */
+    private static final Map<String, String> CCXT_ALIASES = Map.of("XBT", "BTC", "BCHSV", "BSV", "YOYO", "YOYOW");
+
     ObjectNode formatInfo(List<Market> markets, long nowMs) {
         ObjectNode info = Json.createObject().put("timezone", "UTC").put("serverTime", nowMs);
         info.putArray("rateLimits")
@@ -27,7 +35,29 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                 .add(formatRateLimit("ORDERS", ordersPerSecond));
         info.putArray("exchangeFilters");
         info.putArray("assets").addObject().put("asset", quoteAsset).put("marginAvailable", true);
-        return info.set("symbols", Json.createArray(markets.stream().map(this::formatSymbol)));
+        ArrayNode symbols = info.putArray("symbols");
+        Set<String> usedCodes = new HashSet<>();
+        markets.stream()
+                .sorted(Comparator.comparingInt(Market::getId))
+                .forEachOrdered(market -> symbols.add(formatSymbol(market, assignBaseAsset(market, usedCodes))));
+        return info;
+    }
+
+    /**
+     * Returns a base asset whose CCXT currency code is not in {@code usedCodes}, and adds that code. CCXT identifies a
+     * market by its assets.
+     */
+    private String assignBaseAsset(Market market, Set<String> usedCodes) {
+        String baseAsset = market.getSymbol().replaceFirst("(?<=.)-?" + quoteAsset + "$", "");
+        while (!usedCodes.add(toCurrencyCode(baseAsset))) {
+            baseAsset += "_" + market.getId();
+        }
+        return baseAsset;
+    }
+
+    private static String toCurrencyCode(String asset) {
+        String code = asset.toUpperCase(Locale.ROOT);
+        return CCXT_ALIASES.getOrDefault(code, code);
     }
 
     private static ObjectNode formatRateLimit(String type, long limit) {
@@ -38,7 +68,7 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                 .put("limit", limit);
     }
 
-    private ObjectNode formatSymbol(Market market) {
+    private ObjectNode formatSymbol(Market market, String baseAsset) {
         MarketParameters parameters = market.getParameters();
         ObjectNode symbol = Json.createObject()
                 .put("symbol", market.getSymbol())
@@ -50,7 +80,7 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                         market.state().mode() == MarketMode.OPEN
                                 ? "TRADING"
                                 : market.state().mode().name())
-                .put("baseAsset", market.getSymbol().replaceFirst("(?<=.)-?" + quoteAsset + "$", ""))
+                .put("baseAsset", baseAsset)
                 .put("quoteAsset", quoteAsset)
                 .put("marginAsset", quoteAsset)
                 .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))

@@ -42,7 +42,6 @@ class MarketChangeTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-clients-01", message = "the base assets")
     void givesEachMarketItsOwnBaseAsset() throws Exception {
         setMarkets(500_000, "M1", "M1USDT");
         marketReads.drainPermits();
@@ -55,6 +54,20 @@ class MarketChangeTest {
                 .hasSize(2)
                 .as("the base assets")
                 .doesNotHaveDuplicates();
+    }
+
+    /** CCXT converts a base asset to upper case, and reads XBT as BTC. */
+    @Test
+    void keepsEachBaseAssetWhenLaterMarketsAreListed() throws IOException {
+        List<String> symbols = List.of("BTC-USDT", "BTC_3USDT", "BTCUSDT", "btc", "XBTUSDT", "SOL/USDT", "SOLUSDT");
+        List<String> expectedAssets = List.of("BTC", "BTC_3", "BTC_3_3", "btc_4", "XBT_5", "SOL/", "SOL");
+
+        for (int count = 1; count <= symbols.size(); count++) {
+            setMarkets(500_000, symbols.subList(0, count).toArray(String[]::new));
+
+            assertThat(sendCall("GET", "v1/exchangeInfo", "").findValuesAsString("baseAsset"))
+                    .isEqualTo(expectedAssets.subList(0, count));
+        }
     }
 
     @Test
