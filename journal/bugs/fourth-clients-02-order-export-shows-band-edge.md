@@ -1,6 +1,6 @@
 # fourth-clients-02: the export gives a market order the price of the band's edge
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -8,6 +8,8 @@ Found by an independent model tester, on real processes.
 
 **Cause.** `HistoryCommand` prints the stored limit without the check of `isMarket()` that `OrderFormat` has.
 
-**No fix was tried.**
+**Fix.** The export, `order list` and the web API share `OrderState.getLimitPriceTicks`, which is 0 for a market order. The export has the new last column `trigger_price`.
 
-**Test.** `ExportCommandTest.exportsNoLimitPriceForAMarketOrder`, an expected failure.
+**Cost.** A reader that requires exactly nine columns must change.
+
+**Test.** `ExportCommandTest.exportsNoLimitPriceForAMarketOrder`.

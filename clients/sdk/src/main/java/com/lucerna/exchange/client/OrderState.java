@@ -44,6 +44,11 @@ public record OrderState(
         SelfTradeMode selfTradeMode,
         TriggerKind triggerKind,
         boolean hasTriggered) {
+    /** Returns 0 for a market order, whose {@code priceTicks} can be the edge of the price band. */
+    public long getLimitPriceTicks() {
+        return isMarket ? 0 : priceTicks;
+    }
+
     /** Returns this order with another price and total quantity. */
     public OrderState withTerms(long newPriceTicks, long newQuantityLots) {
         return createCopy(orderId, status, newPriceTicks, newQuantityLots, filledLots, filledNotional, updateTimeMs);

@@ -40,7 +40,16 @@ public final class HistoryCommand implements Subcommand {
         @Override
         void printRecords(HistoryClient history, MarketDirectory markets) {
             printRecord(
-                    "time", "market", "order_id", "client_order_id", "side", "price", "quantity", "filled", "status");
+                    "time",
+                    "market",
+                    "order_id",
+                    "client_order_id",
+                    "side",
+                    "price",
+                    "quantity",
+                    "filled",
+                    "status",
+                    "trigger_price");
             readPeriod(
                     history,
                     HistoryQuery.ORDERS
@@ -56,10 +65,11 @@ public final class HistoryCommand implements Subcommand {
                                 order.orderId(),
                                 order.clientOrderId(),
                                 order.side(),
-                                market.toPrice(order.priceTicks()),
+                                market.toPrice(order.getLimitPriceTicks()),
                                 market.toQuantity(order.quantityLots()),
                                 market.toQuantity(order.filledLots()),
-                                order.status());
+                                order.status(),
+                                market.toPrice(order.triggerPriceTicks()));
                     });
         }
     }

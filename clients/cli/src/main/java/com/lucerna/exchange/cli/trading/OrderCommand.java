@@ -111,7 +111,7 @@ public final class OrderCommand implements Subcommand {
                         order.orderId(),
                         market.symbol(),
                         order.side(),
-                        market.toPrice(order.priceTicks()),
+                        market.toPrice(order.getLimitPriceTicks()),
                         market.toQuantity(order.quantityLots()),
                         market.toQuantity(order.filledLots()),
                         order.status(),

@@ -81,7 +81,7 @@ public final class OrderFormat {
                 .put("symbol", market.getSymbol())
                 .put("side", order.side().name())
                 .put("positionSide", "BOTH")
-                .put("price", market.formatPrice(order.isMarket() ? 0 : order.priceTicks()))
+                .put("price", market.formatPrice(order.getLimitPriceTicks()))
                 .put(
                         "timeInForce",
                         order.isPostOnly() ? "GTX" : order.timeInForce().name())

@@ -46,7 +46,6 @@ class ExportCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-clients-02", message = "the exported market order")
     void exportsNoLimitPriceForAMarketOrder() {
         try (ExchangeClient maker = exchange.connectNewTrader();
                 ExchangeClient taker = exchange.connectNewTrader()) {
@@ -60,7 +59,7 @@ class ExportCommandTest {
             Waits.waitUntil("the archive has the fill", TestExchange.TIMEOUT, () -> hasArchivedFill(maker));
 
             assertThat(runCommand("history", "orders", "--account", accountId).expectSuccess())
-                    .contains(",0.003,0.003,FILLED")
+                    .contains(",status,trigger_price\r\n", ",0.003,0.003,FILLED,0.00\r\n")
                     .as("the exported market order")
                     .contains(",BUY,0.00,");
         }
