@@ -1,6 +1,6 @@
 # fourth-clients-04: the command line expands values that start with `@`
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -8,6 +8,8 @@ Found by an independent model tester, on real processes.
 
 **Cause.** `LucernaCommand` leaves picocli's `expandAtFiles` on.
 
-**No fix was tried.**
+**Fix.** `LucernaCommand`, the parser of every command and server, turns the expansion off.
 
-**Test.** `ExportCommandTest.keepsALeadingAtSignOfAnArgument`, an expected failure.
+**Cost.** Argument files, which the manual never described, no longer work.
+
+**Test.** `ExportCommandTest.keepsALeadingAtSignOfAnArgument`.

@@ -43,6 +43,7 @@ public final class LucernaCommand implements IVersionProvider {
         var commandLine = new CommandLine(new LucernaCommand());
         (named.isEmpty() ? all : named).forEach(provider -> commandLine.addSubcommand(provider.get()));
         return commandLine
+                .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionStrategy(LucernaCommand::executeCommand)
                 .setExecutionExceptionHandler(LucernaCommand::reportFailure);

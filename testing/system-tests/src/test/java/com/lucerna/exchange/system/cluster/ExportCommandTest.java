@@ -8,7 +8,6 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.history.HistoryQuery;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
@@ -40,7 +39,6 @@ class ExportCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-clients-04", message = "market=@a is not listed")
     void keepsALeadingAtSignOfAnArgument() {
         assertThat(runCommand("history", "orders", "@@a").expectFailure()).contains("market=@@a is not listed");
     }
