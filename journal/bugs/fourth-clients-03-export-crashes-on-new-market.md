@@ -1,6 +1,6 @@
 # fourth-clients-03: an export fails at a market that was listed after its start
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -8,6 +8,8 @@ Found by an independent model tester, on real processes.
 
 **Cause.** `CsvExportCommand` reads the markets once, and its default period has no end.
 
-**No fix was tried.**
+**Fix.** `MarketDirectory` reads the markets again for an unknown id. That also covers `account` and `order list`, which read the markets before their rows.
 
-**Test.** None.
+**Cost.** One read for each such market.
+
+**Test.** `MarketDirectoryTest`.

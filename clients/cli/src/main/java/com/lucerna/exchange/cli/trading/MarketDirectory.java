@@ -7,12 +7,25 @@ import com.lucerna.exchange.config.UserInputException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The listed markets, by symbol or id. */
-record MarketDirectory(List<MarketState> markets) {
+final class MarketDirectory {
+    private final Supplier<List<MarketState>> marketReader;
+    private List<MarketState> markets;
+
+    MarketDirectory(Supplier<List<MarketState>> marketReader) {
+        this.marketReader = marketReader;
+        markets = marketReader.get();
+    }
+
     static MarketDirectory read(ExchangeClient client) {
-        return new MarketDirectory(client.getMarkets());
+        return new MarketDirectory(client::getMarkets);
+    }
+
+    List<MarketState> getMarkets() {
+        return markets;
     }
 
     Optional<MarketState> findMarket(String symbol) {
@@ -31,12 +44,21 @@ record MarketDirectory(List<MarketState> markets) {
                         () -> new UserInputException("market=" + symbol + " is not listed; see 'lucerna markets'"));
     }
 
+    /** Reads the markets again if {@code marketId} is unknown, because a later reply can name a market listed since. */
     MarketParameters getMarket(int marketId) {
+        return findParameters(marketId)
+                .or(() -> {
+                    markets = marketReader.get();
+                    return findParameters(marketId);
+                })
+                .orElseThrow(() -> new UserInputException("marketId=" + marketId + " is not listed"));
+    }
+
+    private Optional<MarketParameters> findParameters(int marketId) {
         return markets.stream()
                 .map(MarketState::parameters)
                 .filter(market -> market.marketId() == marketId)
-                .findFirst()
-                .orElseThrow();
+                .findFirst();
     }
 
     /** Returns the id of the market, or 0, which means all markets, if {@code symbol} is null. */

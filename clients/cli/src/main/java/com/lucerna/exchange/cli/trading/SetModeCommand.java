@@ -35,7 +35,7 @@ final class SetModeCommand extends SignedCommand {
                         new UserInputException("mode=" + modeName + " is not open, post-only, cancel-only or halted"));
         MarketDirectory directory = MarketDirectory.read(client);
         List<MarketState> markets = symbols.isEmpty()
-                ? directory.markets().stream()
+                ? directory.getMarkets().stream()
                         .filter(market -> MODES.contains(market.mode()))
                         .toList()
                 : symbols.stream().map(directory::getMarketState).toList();
