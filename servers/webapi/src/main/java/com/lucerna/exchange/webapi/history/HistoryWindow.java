@@ -1,7 +1,6 @@
 package com.lucerna.exchange.webapi.history;
 
 import com.lucerna.exchange.client.AsyncSession;
-import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.client.history.HistoryPage;
@@ -9,6 +8,7 @@ import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.protocol.HistoryKinds;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Futures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -78,7 +78,7 @@ public final class HistoryWindow<T> {
                                 .withNewestFirst(),
                         1)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        isRefusal(failure, Refusal.NO_ARCHIVE)
+                        Futures.isRefusal(failure, Refusal.NO_ARCHIVE)
                                 ? new ApiException(
                                         ApiException.NO_SUCH_ORDER,
                                         "The order is neither open nor recently closed, and the exchange has no archive of older ones.")
@@ -137,7 +137,7 @@ public final class HistoryWindow<T> {
         return query.readPage(session).exceptionallyCompose(failure -> {
             if (pageNumber == 1
                     || maxPageCount == MAX_PAGE_COUNT
-                    || !isRefusal(failure, Refusal.RATE_LIMITED)
+                    || !Futures.isRefusal(failure, Refusal.RATE_LIMITED)
                     || ++retryCount > MAX_RATE_LIMIT_RETRY_COUNT) {
                 return CompletableFuture.failedFuture(failure);
             }
@@ -145,10 +145,6 @@ public final class HistoryWindow<T> {
             session.scheduleTask(RATE_LIMIT_DELAY_MS, () -> delay.complete(true));
             return delay.thenCompose(_ -> readPage(query, pageNumber));
         });
-    }
-
-    private static boolean isRefusal(Throwable failure, Refusal refusal) {
-        return failure.getCause() instanceof ExchangeException.Refused refused && refused.getRefusal() == refusal;
     }
 
     private void addRow(T row) {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.Depth;
+import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
@@ -82,7 +83,13 @@ public final class MarketEndpoints {
 
     public CompletableFuture<JsonNode> getTickers(Parameters parameters) {
         return describeMarkets(
-                parameters, market -> data.getStatistics(market.getId()).formatTicker(market, clock.time()));
+                parameters,
+                market -> data.findStatistics(market.getId())
+                        .orElseThrow(() -> new ApiException(
+                                ApiException.REFUSED,
+                                "refused: the gateway has not yet loaded the earlier trades of symbol="
+                                        + market.getSymbol()))
+                        .formatTicker(market, clock.time()));
     }
 
     public CompletableFuture<JsonNode> getLastPrices(Parameters parameters) {

@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -169,7 +170,7 @@ final class MarketStream {
         }
     }
 
-    void publishState(Market market, TradeStatistics statistics) {
+    void publishState(Market market, Optional<TradeStatistics> statistics) {
         feeds.recordEvent(Topic.Source.TIMER, market.state().sequence());
         publish(
                 Topic.MARK_PRICE,
@@ -178,8 +179,9 @@ final class MarketStream {
                         .put("i", market.formatPrice(market.state().indexPriceTicks()))
                         .put("r", market.formatFundingRate())
                         .put("T", market.state().nextFundingTimeMs()));
-        if (subscribers.containsKey(Topic.TICKER) || subscribers.containsKey(Topic.MINI_TICKER)) {
-            ObjectNode ticker = statistics.formatTicker(market, clock.time());
+        if (statistics.isPresent()
+                && (subscribers.containsKey(Topic.TICKER) || subscribers.containsKey(Topic.MINI_TICKER))) {
+            ObjectNode ticker = statistics.get().formatTicker(market, clock.time());
             publish(Topic.MINI_TICKER, "24hrMiniTicker", event -> Json.copyFields(ticker, event, MINI_TICKER_FIELDS));
             publish(Topic.TICKER, "24hrTicker", event -> {
                 Json.copyFields(ticker, event, MINI_TICKER_FIELDS);

@@ -9,6 +9,7 @@ import com.lucerna.exchange.webapi.session.FeedMonitor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -25,7 +26,7 @@ public final class MarketStreams {
     private final SessionGroup group;
     private final AsyncSession session;
     private final MarketCatalog catalog;
-    private final IntFunction<TradeStatistics> statistics;
+    private final IntFunction<Optional<TradeStatistics>> statistics;
     private final EpochClock clock;
     private final SourceQuota<Subscriber> quota;
 
@@ -33,7 +34,7 @@ public final class MarketStreams {
             SessionGroup group,
             AsyncSession session,
             MarketCatalog catalog,
-            IntFunction<TradeStatistics> statistics,
+            IntFunction<Optional<TradeStatistics>> statistics,
             int maxStreams,
             EpochClock clock) {
         this.clock = clock;

@@ -9,6 +9,7 @@ import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.EpochClock;
 
@@ -25,7 +26,7 @@ public final class PublicData implements SessionListener {
 
         this.session = new AsyncSession(group, options, this);
         this.catalog = new MarketCatalog(session);
-        this.streams = new MarketStreams(group, session, catalog, this::getStatistics, maxStreams, clock);
+        this.streams = new MarketStreams(group, session, catalog, this::findStatistics, maxStreams, clock);
         this.tickers = new Tickers(session, catalog);
         session.getSession().subscribe(FeedKind.FILLS, 0, 1);
     }
@@ -42,8 +43,8 @@ public final class PublicData implements SessionListener {
         return streams;
     }
 
-    TradeStatistics getStatistics(int marketId) {
-        return tickers.getStatistics(marketId);
+    Optional<TradeStatistics> findStatistics(int marketId) {
+        return tickers.findStatistics(marketId);
     }
 
     @Override
@@ -66,6 +67,8 @@ public final class PublicData implements SessionListener {
     public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
         if (feed != FeedKind.FILLS) {
             streams.getStream(marketId).getFeeds().handleSubscription(feed, isAccepted);
+        } else if (isAccepted) {
+            tickers.handleFeedStart();
         }
     }
 

@@ -1,12 +1,17 @@
 package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.webapi.call.Futures;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -22,7 +27,10 @@ final class Tickers {
     /** Spaces the reads, which share the budget of public calls. */
     private static final long PAGE_INTERVAL_MS = 10;
 
+    private static final long RETRY_DELAY_MS = 1_000;
+
     private final Int2ObjectHashMap<TradeStatistics> statistics = new Int2ObjectHashMap<>();
+    private final Set<Integer> incompleteMarketIds = new TreeSet<>();
     private final AsyncSession session;
     private final MarketCatalog catalog;
 
@@ -33,14 +41,30 @@ final class Tickers {
     private long missingFromMs;
 
     private long lastFillTimeMs;
+    private long gapCount;
+    private boolean hasFeedStarted;
     private boolean isBackfilling;
+
+    /** A gateway's list of archives is fixed at its start. */
+    private boolean hasArchive = true;
 
     Tickers(AsyncSession session, MarketCatalog catalog) {
         this.session = session;
         this.catalog = catalog;
     }
 
-    TradeStatistics getStatistics(int marketId) {
+    /** Returns nothing while the statistics may lack trades that an archive has. */
+    Optional<TradeStatistics> findStatistics(int marketId) {
+        boolean isAwaitingArchive =
+                hasArchive && isBackfilling && (completeFromMs == 0 || incompleteMarketIds.contains(marketId));
+        return hasFeedStarted && !isAwaitingArchive ? Optional.of(getStatistics(marketId)) : Optional.empty();
+    }
+
+    void handleFeedStart() {
+        hasFeedStarted = true;
+    }
+
+    private TradeStatistics getStatistics(int marketId) {
         return statistics.computeIfAbsent(marketId, _ -> new TradeStatistics());
     }
 
@@ -51,8 +75,9 @@ final class Tickers {
         }
     }
 
-    /** Reads the past minutes now, and again each minute until a backfill has covered the present one. */
+    /** Reads the archive's candles, and repeats that for each market until it has every trade that the feed has missed. */
     void startBackfill() {
+        gapCount++;
         completeFromMs = 0;
         statistics.values().forEach(TradeStatistics::forgetLastTrade);
         if (!isBackfilling) {
@@ -63,42 +88,64 @@ final class Tickers {
     }
 
     private void runBackfill() {
+        long startGapCount = gapCount;
         var _ = session.getFirstLogin()
                 .thenCompose(_ -> session.readStatistics())
-                .thenCompose(exchange -> {
-                    long endMs = exchange.timeMs() / MINUTE_MS * MINUTE_MS;
-                    completeFromMs = completeFromMs == 0 ? endMs + MINUTE_MS : completeFromMs;
-                    return catalog.readMarkets()
-                            .thenCompose(markets -> readMarkets(markets, endMs))
-                            .thenApply(_ -> completeFromMs != 0 && endMs >= completeFromMs);
-                })
-                .exceptionally(_ -> false)
-                .thenAccept(isComplete -> {
-                    isBackfilling = !isComplete;
+                .thenCompose(exchange -> catalog.readMarkets()
+                        .thenCompose(markets -> gapCount == startGapCount
+                                ? readMarkets(markets, exchange.timeMs())
+                                : CompletableFuture.completedFuture(RETRY_DELAY_MS)))
+                .exceptionally(this::handleFailure)
+                .thenAccept(delayMs -> {
+                    isBackfilling = completeFromMs == 0 || !incompleteMarketIds.isEmpty();
                     if (isBackfilling) {
-                        session.scheduleTask(MINUTE_MS, this::runBackfill);
+                        session.scheduleTask(Math.clamp(delayMs, RETRY_DELAY_MS, MINUTE_MS), this::runBackfill);
                     }
                 });
     }
 
-    private CompletableFuture<Boolean> readMarkets(List<Market> markets, long endMs) {
-        CompletableFuture<Boolean> reads = CompletableFuture.completedFuture(true);
-        for (Market market : markets) {
-            reads = reads.thenCompose(_ -> readCandles(
-                    market.getId(),
-                    HistoryQuery.createCandleQuery(market.getId(), 1).withPeriod(endMs - DAY_MS, endMs - 1)));
+    /** Returns the delay of the next attempt, in milliseconds. */
+    private long handleFailure(Throwable failure) {
+        if (Futures.isRefusal(failure, Refusal.NO_ARCHIVE)) {
+            hasArchive = false;
         }
-        return reads;
+        return hasArchive ? RETRY_DELAY_MS : MINUTE_MS;
     }
 
-    private CompletableFuture<Boolean> readCandles(int marketId, HistoryQuery<Candle> query) {
+    /** Returns the milliseconds from {@code logTimeMs} until the last minute that the feed lacks has a final candle. */
+    private CompletableFuture<Long> readMarkets(List<Market> markets, long logTimeMs) {
+        long endMs = logTimeMs / MINUTE_MS * MINUTE_MS;
+        if (completeFromMs == 0) {
+            completeFromMs = endMs + MINUTE_MS;
+            markets.forEach(market -> incompleteMarketIds.add(market.getId()));
+        }
+        CompletableFuture<Boolean> reads = CompletableFuture.completedFuture(true);
+        for (int marketId : List.copyOf(incompleteMarketIds)) {
+            HistoryQuery<Candle> query = HistoryQuery.createCandleQuery(marketId, 1)
+                    .withPeriod(endMs - DAY_MS, Math.max(endMs, completeFromMs) - 1);
+            reads = reads.thenCompose(_ -> readCandles(marketId, query, endMs));
+        }
+        return reads.thenApply(_ -> completeFromMs - logTimeMs);
+    }
+
+    /** A candle from {@code endMs} on is not final, and its overlap with the feed is unknown, so its market stays incomplete. */
+    private CompletableFuture<Boolean> readCandles(int marketId, HistoryQuery<Candle> query, long endMs) {
         var delay = new CompletableFuture<Boolean>();
         session.scheduleTask(PAGE_INTERVAL_MS, () -> delay.complete(true));
         return delay.thenCompose(_ -> query.readPage(session)).thenCompose(page -> {
-            page.rows().forEach(getStatistics(marketId)::replaceMinute);
             page.gaps().forEach(gap -> excludeGap(getStatistics(marketId), gap));
+            for (Candle candle : page.rows()) {
+                if (candle.startTimeMs() >= endMs) {
+                    return delay;
+                }
+                getStatistics(marketId).replaceMinute(candle);
+            }
             HistoryQuery<Candle> nextQuery = page.nextQuery();
-            return nextQuery == null ? delay : readCandles(marketId, nextQuery);
+            if (nextQuery != null) {
+                return readCandles(marketId, nextQuery, endMs);
+            }
+            incompleteMarketIds.remove(marketId);
+            return delay;
         });
     }
 

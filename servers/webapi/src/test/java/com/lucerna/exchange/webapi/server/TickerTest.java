@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CandleRowEncoder;
@@ -13,9 +12,13 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.HistoryRefusalReason;
+import com.lucerna.exchange.protocol.sbe.HistoryRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyEncoder;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,18 +45,45 @@ class TickerTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-clients-05", message = "the volume, or -1 for a refusal")
     void servesNoPartialVolumeWhileTheArchiveDoesNotAnswer() throws IOException {
         fixture.runOnShard(() -> fixture.reads.deferReads(HistoryQueryDecoder.TEMPLATE_ID));
         startBackfill(List.of());
 
-        assertThat(connection
-                        .call("GET /fapi/v1/ticker/24hr?symbol=M1 HTTP/1.1\r\n\r\n")
-                        .body()
-                        .path("volume")
-                        .asInt(-1))
+        assertThat(readTicker().body().path("volume").asInt(-1))
                 .as("the volume, or -1 for a refusal")
                 .isIn(-1, 113);
+    }
+
+    @Test
+    void refusesTheTickerUntilARefusedBackfillHasBeenRepeated() throws IOException {
+        CompletableFuture<Boolean> refusal = refuseHistory(HistoryRefusalReason.ARCHIVE_UNAVAILABLE);
+        reportGap(fixture.nowMs);
+        refusal.join();
+        assertThat(readTicker().body().path("code").asInt(0)).isEqualTo(-1008);
+
+        serveCandles(List.of());
+        assertThat(waitForVolume(0).get("volume").asInt()).isEqualTo(110);
+    }
+
+    @Test
+    void refusesTheTickerUntilTheEndOfAMinuteWithMissedTrades() throws IOException {
+        serveCandles(List.of());
+        reportGap(fixture.nowMs - 1);
+        // The second attempt starts after the first has read every candle.
+        setLogTime(fixture.nowMs - 1).join();
+        assertThat(readTicker().status()).isEqualTo(503);
+
+        setLogTime(fixture.nowMs).join();
+        assertThat(waitForVolume(0).get("volume").asInt()).isEqualTo(110);
+    }
+
+    @Test
+    void servesTheTradesOfTheFeedIfTheExchangeHasNoArchive() throws IOException {
+        var _ = refuseHistory(HistoryRefusalReason.NO_ARCHIVE);
+        reportGap(fixture.nowMs);
+        publishFill(1, fixture.nowMs, 3);
+
+        assertThat(waitForVolume(3).get("volume").asInt()).isEqualTo(3);
     }
 
     @Test
@@ -98,9 +128,40 @@ class TickerTest {
     }
 
     private void startBackfill(List<HistoryPage.Gap> gaps) {
-        fixture.reads.handlersByTemplateId.put(
+        serveCandles(gaps);
+        reportGap(fixture.nowMs);
+    }
+
+    /** Returns once the backfill has started. */
+    private void reportGap(long logTimeMs) {
+        CompletableFuture<Boolean> firstRead = setLogTime(logTimeMs);
+        fixture.runOnShard(() -> fixture.shard.reportGap(FeedKind.FILLS));
+        firstRead.join();
+    }
+
+    private CompletableFuture<Boolean> setLogTime(long timeMs) {
+        return setHandler(
                 ExchangeQueryDecoder.TEMPLATE_ID,
-                (_, _, writer) -> writer.begin(new ExchangeReplyEncoder()).timeMs(fixture.nowMs));
+                (_, _, writer) -> writer.begin(new ExchangeReplyEncoder()).timeMs(timeMs));
+    }
+
+    private CompletableFuture<Boolean> refuseHistory(HistoryRefusalReason reason) {
+        return setHandler(
+                HistoryQueryDecoder.TEMPLATE_ID,
+                (_, _, writer) -> writer.begin(new HistoryRefusedEncoder()).reason(reason));
+    }
+
+    /** Returns a future that completes at the first call of {@code handler}. */
+    private CompletableFuture<Boolean> setHandler(short templateId, ScriptedReads.QueryHandler handler) {
+        var firstCall = new CompletableFuture<Boolean>();
+        fixture.reads.handlersByTemplateId.put(templateId, (query, offset, writer) -> {
+            firstCall.complete(true);
+            return handler.encodeReply(query, offset, writer);
+        });
+        return firstCall.orTimeout(50, TimeUnit.SECONDS);
+    }
+
+    private void serveCandles(List<HistoryPage.Gap> gaps) {
         fixture.reads.handlersByTemplateId.put(HistoryQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
             var rows = new MessageListWriter();
             appendCandle(rows, hourAgoMs, 100);
@@ -110,7 +171,6 @@ class TickerTest {
             gaps.forEach(gap -> gapRows.next().fromTimeMs(gap.fromTimeMs()).toTimeMs(gap.toTimeMs()));
             return reply.putRows(rows.getBuffer(), 0, rows.getLength());
         });
-        fixture.runOnShard(() -> fixture.shard.reportGap(FeedKind.FILLS));
     }
 
     private static void appendCandle(MessageListWriter rows, long startTimeMs, long lots) {
@@ -126,12 +186,14 @@ class TickerTest {
         rows.append(writer.getBuffer(), 0, length);
     }
 
+    private TestConnection.Response readTicker() throws IOException {
+        return connection.call("GET /fapi/v1/ticker/24hr?symbol=M1 HTTP/1.1\r\n\r\n");
+    }
+
     /** Returns the first ticker with at least {@code minVolume}. */
     private JsonNode waitForVolume(int minVolume) throws IOException {
         while (true) {
-            JsonNode ticker = connection
-                    .call("GET /fapi/v1/ticker/24hr?symbol=M1 HTTP/1.1\r\n\r\n")
-                    .body();
+            JsonNode ticker = readTicker().body();
             if (ticker.path("volume").asInt(-1) >= minVolume) {
                 return ticker;
             }
