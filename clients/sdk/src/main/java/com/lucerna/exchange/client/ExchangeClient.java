@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * A thread-safe, blocking client with one session and its own thread. Calls throw {@link ExchangeException} when they
- * end without a result. Listeners run on the client's thread, and must not call the blocking methods.
+ * end without a result. Listeners run on the client's thread, where the blocking methods throw {@link
+ * IllegalStateException}.
  *
  * <p>Within the client's timeout, a command waits for its final outcome and a refused read is repeated. The futures of
  * {@link #submit} and {@link #callAsync} report the first answer instead.
@@ -95,11 +96,20 @@ public final class ExchangeClient implements AutoCloseable {
 
     /** As {@link #callAsync}, and waits for the result. */
     public <T> T call(Function<AsyncSession, CompletableFuture<T>> action) {
+        checkCanBlock();
         return awaitResult(callAsync(action));
+    }
+
+    private void checkCanBlock() {
+        if (thread.isCurrentThread()) {
+            throw new IllegalStateException(
+                    "a blocking call on the client's thread would never return; use submit or callAsync");
+        }
     }
 
     /** As {@link #call}, for an action that only reads. It is repeated while it is refused, until the timeout. */
     public <T> T read(Function<AsyncSession, CompletableFuture<T>> query) {
+        checkCanBlock();
         var deadline = new CallDeadline(timeout);
         CompletableFuture<T> attempt = callAsync(query);
         while (true) {
@@ -126,7 +136,9 @@ public final class ExchangeClient implements AutoCloseable {
 
     /** Submits a batch without waiting, and returns the future of each command's result. */
     public List<CompletableFuture<CommandResult>> submit(Commands commands) {
-        return call(async -> CompletableFuture.completedFuture(async.submit(commands)));
+        return thread.isCurrentThread()
+                ? session.submit(commands)
+                : call(async -> CompletableFuture.completedFuture(async.submit(commands)));
     }
 
     /** Executes one command. */

@@ -81,6 +81,10 @@ public final class SessionThread implements AutoCloseable {
         LOGGER.log(Level.ERROR, "a session listener failed", failure);
     }
 
+    boolean isCurrentThread() {
+        return Thread.currentThread().equals(agentThread);
+    }
+
     public boolean isClosed() {
         return isClosed;
     }
@@ -88,7 +92,7 @@ public final class SessionThread implements AutoCloseable {
     /** Stops the thread. Called from another thread, it first waits for the logouts of the sessions that were closed. */
     @Override
     public void close() {
-        if (!Thread.currentThread().equals(agentThread)) {
+        if (!isCurrentThread()) {
             submitTask(SessionGroup::getLogoutCompletion)
                     .exceptionally(_ -> null)
                     .join();

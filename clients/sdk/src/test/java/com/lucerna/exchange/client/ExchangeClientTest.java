@@ -75,6 +75,28 @@ final class ExchangeClientTest {
     }
 
     @Test
+    void submitsFromTheClientsThread() throws Exception {
+        CompletableFuture<CommandResult> result = client.callAsync(
+                        _ -> CompletableFuture.completedFuture(client.submit(new Commands().cancelOrder(5))))
+                .get()
+                .getFirst();
+        sendResult(takeRequests().firstSequence(), ResultCode.OK);
+        assertThat(result.get().code()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void refusesBlockingCallsOnTheClientsThread() {
+        for (Runnable blockingCall :
+                List.<Runnable>of(() -> client.cancelOrder(5), client::getAccount, client::close)) {
+            CompletableFuture<Boolean> callback = client.callAsync(_ -> {
+                blockingCall.run();
+                return CompletableFuture.completedFuture(true);
+            });
+            assertThatThrownBy(callback::get).hasCauseInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    @Test
     void returnsTheResultThatFollowsAnUnknownOutcome() {
         CompletableFuture<CommandResult> call = startCall(() -> client.cancelOrder(5));
         long sequence = takeRequests().firstSequence();
