@@ -7,11 +7,37 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The new price and quantity of an amend, and the terms that it expects of the order. */
 record AmendTerms(long priceTicks, long quantityLots, Market market, Side side, long triggerPriceTicks) {
+    /** CCXT sends the caller's name of the client order id beside its translation. {@code modifyId} is only a label. */
+    private static final Set<String> NAMES = Set.of(
+            "symbol",
+            "side",
+            "price",
+            "quantity",
+            "priceMatch",
+            "stopPrice",
+            "orderId",
+            "origClientOrderId",
+            "clientOrderId",
+            "newClientOrderId",
+            "modifyId",
+            "newOrderRespType",
+            "postOnly",
+            "reduceOnly");
+
     static AmendTerms parseTerms(Parameters parameters, Market market) {
+        parameters.checkNames(NAMES);
+        for (String flagName : List.of("postOnly", "reduceOnly")) {
+            if (parameters.getFlag(flagName)) {
+                throw new ApiException(
+                        ApiException.UNREAD_PARAMETER, "An amend keeps the order's " + flagName + "; omit it.");
+            }
+        }
         MarketParameters units = market.getParameters();
         long priceTicks = units.toTicks(parameters.getDecimal("price"));
         long quantityLots = units.toLots(parameters.getDecimal("quantity"));

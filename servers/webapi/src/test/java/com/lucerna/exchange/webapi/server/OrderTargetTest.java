@@ -53,6 +53,18 @@ class OrderTargetTest {
         assertCancelWithoutReadScopeChecksMarket();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"postOnly=true", "reduceOnly=true", "timeInForce=GTX", "triggerPrice=9", "goodTillDate=1"})
+    void refusesAnAmendWithATermThatItWouldIgnore(String term) throws Exception {
+        orders.addOrder(1, "a", 5, 0);
+
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=1&" + term).getCode())
+                .isEqualTo(ApiException.UNREAD_PARAMETER);
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=1&reduceOnly=false&clientOrderId=a&modifyId=3")
+                        .status())
+                .isEqualTo(200);
+    }
+
     @ParameterizedTest(name = "rulesVersion={0}")
     @ValueSource(ints = {3, 4})
     void namesTheTermThatDiffers(int rulesVersion) throws Exception {
