@@ -53,6 +53,8 @@ public final class ExchangeSession {
     /** A gateway refuses a read that it has held for this long. */
     private static final int GATEWAY_READ_TIMEOUT_MS = 5_000;
 
+    private static final int CUT_OFF_INTERVAL_MS = 500;
+
     final SubmissionOrder submissionOrder = new SubmissionOrder();
     private final SessionGroup group;
     private final SessionOptions options;
@@ -80,9 +82,16 @@ public final class ExchangeSession {
     private boolean isReplyOverdue;
 
     private boolean isProbeSent;
+
+    /** The time at which a subscriber next reports that its probe is unanswered. */
+    private long nextCutOffMs;
+
     private int accountId;
     /** The time of the login or of the last heartbeat. Other frames do not count, because a flush may send none. */
     private long lastHeartbeatMs;
+
+    /** The time at which the listener last got a private frame, which may have waited in the backlog. */
+    private long lastDeliveryMs;
 
     private long lastReceiveMs;
     /** The later of the last reply received and the last time at which the gateway owed no reply. */
@@ -187,7 +196,7 @@ public final class ExchangeSession {
         moveMarketData();
     }
 
-    /** Only requests reveal a gateway that is frozen or cut off, so the market data follows them to each new gateway. */
+    /** Requests reveal a frozen or cut-off gateway first, so the market data follows them to each new gateway. */
     private void moveMarketData() {
         if (marketData != null && isConnected()) {
             marketData.connector.preferGateway(getGatewayIndex());
@@ -361,6 +370,7 @@ public final class ExchangeSession {
             }
             reportOverdueRequests(nowMs);
             superviseReads(link, nowMs);
+            superviseSubscriptions(link, nowMs);
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
             }
@@ -395,12 +405,35 @@ public final class ExchangeSession {
                 && !requests.isAwaitingReply()
                 && !isReplyOverdue
                 && nowMs - silenceStartMs > options.responseTimeoutMs() / 2) {
-            isProbeSent = true;
-            reads.sendProbe(link);
-            scheduleFlush();
+            sendProbe(link);
         }
         reads.listReadIds(nowMs - GATEWAY_READ_TIMEOUT_MS - options.responseTimeoutMs())
                 .forEach(readId -> answers.refuseRead(readId, Refusal.OVERLOADED));
+    }
+
+    /**
+     * A frozen gateway sends no {@code CutOff}, so an unanswered probe counts as one. The link stays in use until another
+     * gateway accepts the login, so a gateway that is only slow causes no disconnect.
+     */
+    private void superviseSubscriptions(Link link, long nowMs) {
+        long idleMs = group.getPreviousCycleMs() - Math.max(lastReceiveMs, lastDeliveryMs);
+        if (subscriptions.isEmpty() || isAwaitingReply() || idleMs <= options.responseTimeoutMs() / 2) {
+            return;
+        }
+        if (!isProbeSent) {
+            sendProbe(link);
+        } else if (group.getPreviousCycleMs() >= nextCutOffMs) {
+            nextCutOffMs = nowMs + CUT_OFF_INTERVAL_MS;
+            connector.handleCutOff();
+            listener.onCutOff();
+        }
+    }
+
+    private void sendProbe(Link link) {
+        isProbeSent = true;
+        nextCutOffMs = group.readClockMs() + options.responseTimeoutMs();
+        reads.sendProbe(link);
+        scheduleFlush();
     }
 
     private void expireHeldRequests(long submitTimeMs) {
@@ -522,6 +555,7 @@ public final class ExchangeSession {
     }
 
     private void handleStreamFrame(DirectBuffer buffer, int offset, int length) {
+        lastDeliveryMs = group.getNowMs();
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == SubscriptionReplyDecoder.TEMPLATE_ID) {
             subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));

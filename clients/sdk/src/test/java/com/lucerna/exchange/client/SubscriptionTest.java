@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.client.request.PendingReads;
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
@@ -172,14 +176,49 @@ final class SubscriptionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-record-01", message = "cut off")
     void subscriberReportsAndReplacesASilentGateway() {
         session.subscribe(FeedKind.ACCOUNT, 0, 0);
         deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
         fixture.advanceTime(3_300);
 
         assertThat(fixture.notifications).containsExactly("accepted", "event 5", "cut off");
+        ScriptedLink nextLink = fixture.answerLogin(LoginStatus.ACCEPTED);
         assertThat(link.isOpen()).isFalse();
+        assertThat(nextLink.takeFrames(SubscribeDecoder.TEMPLATE_ID)).hasSize(1);
+    }
+
+    @Test
+    void subscriberKeepsASilentGatewayWhileNoOtherAcceptsItsLogin() {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        fixture.advanceTime(3_800);
+        fixture.answerLogin(LoginStatus.UNAVAILABLE);
+        deliverEvent(link, 6);
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5", "cut off", "cut off", "event 6");
+        assertThat(fixture.disconnectReasons).isEmpty();
+    }
+
+    @ParameterizedTest(name = "pauseMs={0}")
+    @ValueSource(ints = {0, 5_000})
+    void subscriberKeepsAGatewayThatAnswersProbes(int pauseMs) {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        var writer = new MessageWriter();
+        int errorLength = MessageWriter.getMessageLength(
+                writer.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED));
+        for (int probeIndex = 0; probeIndex < 20; probeIndex++) {
+            fixture.advanceTime(2_900);
+            assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(1);
+            fixture.pauseThread(pauseMs);
+            fixture.advanceTime(1);
+            link.deliver(
+                    new ReadReplyEncoder(),
+                    reply -> reply.readId(PendingReads.PROBE_READ_ID).putReply(writer.getBuffer(), 0, errorLength));
+        }
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5");
+        assertThat(fixture.network.links).containsExactly(link);
     }
 
     private CompletableFuture<Void> startSubscription() {

@@ -133,6 +133,10 @@ public final class Subscriptions {
         }
     }
 
+    public boolean isEmpty() {
+        return subscriptions.isEmpty();
+    }
+
     public boolean hasSubscription(FeedKind feed, int marketId) {
         return subscriptions.containsKey(computeKey(feed, marketId));
     }

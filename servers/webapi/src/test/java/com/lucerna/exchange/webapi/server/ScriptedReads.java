@@ -58,6 +58,9 @@ final class ScriptedReads implements LinkListener {
 
     private boolean handleRead(Link link, DirectBuffer buffer, int offset, int length) {
         ReadDecoder read = Messages.wrapDecoder(new ReadDecoder(), buffer, offset);
+        if (read.queryLength() == 0) {
+            return false;
+        }
         int queryOffset = read.limit() + ReadDecoder.queryHeaderLength();
         short templateId = (short) Messages.getTemplateId(buffer, queryOffset);
         if (deferredTemplateIds.contains(templateId)) {

@@ -243,6 +243,10 @@ final class ScriptedShard implements LinkListener {
     }
 
     private void answerRead(Link link, ReadDecoder read) {
+        if (read.queryLength() == 0) {
+            sendReadReply(link, read, replyWriter.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED));
+            return;
+        }
         if (isCutOff || isReadRateLimited) {
             RefusalReason reason = isCutOff ? RefusalReason.NO_MAJORITY : RefusalReason.RATE_LIMITED;
             send(
@@ -251,8 +255,11 @@ final class ScriptedShard implements LinkListener {
             return;
         }
         sequence += isFeedFrozen ? 1 : 0;
-        int length = MessageWriter.getMessageLength(
-                answerQuery(read.buffer(), read.limit() + ReadDecoder.queryHeaderLength()));
+        sendReadReply(link, read, answerQuery(read.buffer(), read.limit() + ReadDecoder.queryHeaderLength()));
+    }
+
+    private void sendReadReply(Link link, ReadDecoder read, MessageEncoderFlyweight reply) {
+        int length = MessageWriter.getMessageLength(reply);
         send(
                 link,
                 writer.begin(new ReadReplyEncoder())
