@@ -106,16 +106,31 @@ public final class LogClock {
 
     /**
      * Returns the time that the own clock would show without a step before the start, once the peers' clocks suffice.
-     * If it is ahead of a majority, it most likely stepped together with the nearest clock. The earlier of those two
-     * times is the safe one, because log time cannot go back.
+     * It most likely stepped together with the nearest clock if it is ahead of a majority, or if that clock stepped forward
+     * to it and no majority agrees with it. The earlier of that clock's time and the majority's is then the safe one,
+     * because log time cannot go back.
      */
     private OptionalLong findTimeBeforeStepMs(long monotonicMs) {
         OptionalLong majorityTimeMs = confirmedClock.findMajorityTimeBehindMs(operatorId, monotonicMs);
+        int nearestPeerId = steppedClock.findNearestPeerId(operatorId, confirmedClock::isKnown);
         if (majorityTimeMs.isEmpty()) {
-            return confirmedClock.findMajorityTimeMs(monotonicMs);
+            majorityTimeMs = confirmedClock.findMajorityTimeMs(monotonicMs);
+            if (majorityTimeMs.isEmpty()
+                    || confirmedClock.canAgreeWithMajority(operatorId)
+                    || !hasSteppedForwardToOwnClock(nearestPeerId, monotonicMs)) {
+                return majorityTimeMs;
+            }
         }
-        long nearestPeerTimeMs = confirmedClock.getTimeMs(steppedClock.findNearestPeerId(operatorId), monotonicMs);
+        long nearestPeerTimeMs = confirmedClock.getTimeMs(nearestPeerId, monotonicMs);
         return OptionalLong.of(Math.min(majorityTimeMs.getAsLong(), nearestPeerTimeMs));
+    }
+
+    /** Returns whether an unconfirmed forward step has brought the peer's clock nearer to the own one. */
+    private boolean hasSteppedForwardToOwnClock(int peerId, long monotonicMs) {
+        long ownTimeMs = confirmedClock.getTimeMs(operatorId, monotonicMs);
+        long lagBeforeStepMs = ownTimeMs - confirmedClock.getTimeMs(peerId, monotonicMs);
+        long distanceAfterStepMs = Math.abs(ownTimeMs - steppedClock.getTimeMs(peerId, monotonicMs));
+        return lagBeforeStepMs - distanceAfterStepMs > MAX_SKEW_MS;
     }
 
     /** This operator may have started during a step. Otherwise a rolling restart would confirm that at once. */

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.sequencer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -93,10 +94,24 @@ final class MedianClock {
                 : OptionalLong.empty();
     }
 
-    /** Returns the other operator whose clock is nearest to that operator's. One must be known. */
-    int findNearestPeerId(int operatorId) {
+    /** Returns whether the samples allow that a majority of all operators, with that operator, agrees with its clock. */
+    boolean canAgreeWithMajority(int operatorId) {
+        long agreeingCount = IntStream.range(0, minOffsetsMs.length)
+                .filter(id -> isKnown(id)
+                        && minOffsetsMs[id] - maxOffsetsMs[operatorId] <= 2 * TOLERANCE_MS
+                        && minOffsetsMs[operatorId] - maxOffsetsMs[id] <= 2 * TOLERANCE_MS)
+                .count();
+        return agreeingCount > minOffsetsMs.length / 2;
+    }
+
+    boolean isKnown(int operatorId) {
+        return minOffsetsMs[operatorId] != UNKNOWN;
+    }
+
+    /** Returns the other operator whose clock is nearest to that operator's, among those that pass {@code idFilter}. One must be known. */
+    int findNearestPeerId(int operatorId, IntPredicate idFilter) {
         return IntStream.range(0, minOffsetsMs.length)
-                .filter(id -> id != operatorId && minOffsetsMs[id] != UNKNOWN)
+                .filter(id -> id != operatorId && isKnown(id) && idFilter.test(id))
                 .boxed()
                 .min(Comparator.comparingLong(id -> Math.abs(minOffsetsMs[id] - minOffsetsMs[operatorId])))
                 .orElseThrow();

@@ -74,15 +74,69 @@ class LogClockTest {
         assertOffsets(0, expectedOffsetMs);
     }
 
+    @ParameterizedTest(name = "wrongPeerId={0} wrongPeerStepMs={1}")
+    @CsvSource({"1, 0", "2, 0", "1, 3600000", "2, 3600000"})
+    void startDuringAStepConfirmsNothingBesideAClockThatIsFurtherAhead(int wrongPeerId, long wrongPeerStepMs) {
+        ownErrorMs = 3_600_000;
+        clock = startClock();
+        for (int peerId = 1; peerId <= 2; peerId++) {
+            boolean isWrong = peerId == wrongPeerId;
+            clock.recordPeerTime(
+                    peerId, TRUE_TIME_MS + (isWrong ? 2 * ownErrorMs : 0), isWrong ? wrongPeerStepMs : ownErrorMs, 0);
+        }
+
+        assertThat(clock.getConfirmedTimeMs()).as("the confirmed time").isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
+        assertOffsets(0, ownErrorMs);
+    }
+
     @Test
     @ExpectedFailure(bug = "lead-restart-between-two-clocks", message = "the confirmed time")
-    void startDuringAStepConfirmsNothingBesideAClockThatIsFurtherAhead() {
+    void startDuringAStepConfirmsNothingBesideAClockThatIsAheadByTheStep() {
         ownErrorMs = 3_600_000;
         clock = startClock();
         clock.recordPeerTime(1, TRUE_TIME_MS, ownErrorMs, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS + 2 * ownErrorMs, ownErrorMs, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS + ownErrorMs, ownErrorMs, 0);
 
         assertThat(clock.getConfirmedTimeMs()).as("the confirmed time").isEqualTo(TRUE_TIME_MS);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            slow clock was corrected       | 3600000 |       0 |   0
+            correct peer's status is late  | 3600000 |    -800 | 800
+            no clock has stepped           |       0 | 7200000 |   0
+            """)
+    void startWithACorrectClockAdoptsNoSlowClock(
+            String scenario, long slowPeerStepMs, long otherPeerOffsetMs, long maxAgeMs) {
+        clock.recordPeerTime(1, TRUE_TIME_MS - 3_600_000, slowPeerStepMs, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS + otherPeerOffsetMs, 0, maxAgeMs);
+
+        assertThat(clock.isStartCompared()).isTrue();
+        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS);
+    }
+
+    @Test
+    void startIgnoresAStoppedPeerWhoseConfirmedTimeWasOutvoted() {
+        clock = new LogClock(0, 5, () -> TRUE_TIME_MS + elapsedMs + DAY_MS, () -> elapsedMs * 1_000_000);
+        clock.recordPeerTime(1, TRUE_TIME_MS - DAY_MS, 2 * DAY_MS, 0);
+        elapsedMs = 11_000;
+        for (int peerId = 2; peerId < 5; peerId++) {
+            clock.recordPeerTime(peerId, TRUE_TIME_MS + elapsedMs, DAY_MS - 10, 0);
+        }
+
+        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
+    }
+
+    @Test
+    void startWithAFastClockDuringTheCorrectionOfASlowPeerKeepsTheTrueTimeAsUpperBound() {
+        ownErrorMs = 2_000;
+        clock = startClock();
+        clock.recordPeerTime(1, TRUE_TIME_MS - 3_600_000, 3_600_000, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS, 0, 0);
+
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.getLatestOffsetMs()).isZero();
     }
 
     @Test
