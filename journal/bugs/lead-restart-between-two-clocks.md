@@ -16,12 +16,9 @@ An independent model tester read it in the code, and a unit test confirmed it. I
 Now only peers with a known confirmed time count. It was never released.
 
 **What is left.** If the error equals the step, the starting operator agrees with the fast clock. If that one has not stepped too, the samples are those of two right clocks beside a slow one that was just corrected.
-Adopting the peer's step there would let one wrong clock move the median, so it was not tried.
+Adopting the peer's step there would let one wrong clock move the median, so it was not tried. Nor was letting one peer's reported median overrule a majority of the clocks.
 
-**A related lead, not changed.** An operator that starts with a fast clock while a slow peer is being corrected adopts that peer's slow time until the correction is confirmed. A unit test showed it: the earliest time
-was 1 h behind, while the next entry's log time and the latest time were right. It takes two wrong clocks, and by the rules it delays funding and the removal of expired orders.
-
-**Cost.** An operator that starts with a right clock, beside a fast peer and a slow one that is being corrected, now counts that correction as an unconfirmed step too, for at most 10 minutes.
+**Cost.** If no peer [reports its median](fifth-record-01-restart-adopts-slow-peer.md), an operator that starts with a right clock, beside a fast peer and a slow one that is being corrected, now counts that correction as an unconfirmed step too, for at most 10 minutes.
 
 **Tests.** `LogClockTest.startDuringAStepConfirmsNothingBesideAClockThatIsFurtherAhead` and `startIgnoresAStoppedPeerWhoseConfirmedTimeWasOutvoted` failed before the fix.
 `LogClockTest.startDuringAStepConfirmsNothingBesideAClockThatIsAheadByTheStep` is the expected failure.

@@ -230,6 +230,7 @@
     <field name="archiveIdMask" id="99" type="OptionalInt64" sinceVersion="3" description="The archives that count"/>
     <field name="archiveCoveredPosition" id="100" type="OptionalInt64" sinceVersion="3" description="Saved once in an epoch: the earlier entries are archived or given up"/>
     <field name="isClockUncompared" id="110" type="Flag" sinceVersion="3" description="The sender has not compared its clock with a majority since its start, so timeMs can include a step"/>
+    <field name="majorityTimeMs" id="111" type="int64" sinceVersion="3" description="The median of the confirmed clocks, or 0 if the sender knows too few"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -67,6 +67,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .timeMs(parts.logClock.getConfirmedTimeMs())
                 .clockStepMs(parts.logClock.getStepMs())
                 .isClockUncompared(FrameWriter.toFlag(!parts.logClock.isStartCompared()))
+                .majorityTimeMs(parts.logClock.getMajorityTimeMs())
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
                 .defectMask(parts.importer == null ? 0 : parts.candidateHealth.getOwnMask(parts.clock.nanoTime()))
@@ -195,6 +196,7 @@ final class PeerProtocol implements OperatorLink.Handler {
         LinkProbe probe = parts.fitness.getProbe(peerId);
         if (probe.hasReply()) {
             long maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
+            parts.logClock.recordMajorityTime(peerId, status.majorityTimeMs(), maxAgeMs);
             if (status.isClockUncompared() == Flag.YES) {
                 parts.logClock.recordStartingPeerTime(peerId, status.timeMs(), status.clockStepMs(), maxAgeMs);
             } else {

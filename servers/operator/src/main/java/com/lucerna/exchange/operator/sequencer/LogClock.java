@@ -22,6 +22,9 @@ public final class LogClock {
     /** Each connected peer has sent its time again this long after a step. */
     private static final long RESAMPLING_MS = TimeUnit.NANOSECONDS.toMillis(ServingStatus.INTERVAL_NS) + 25;
 
+    /** A step counts as unconfirmed for this long after the last sample that had one. */
+    private static final long STEP_REPORT_TIMEOUT_MS = 1_000;
+
     // The speeds of a log that is ahead of the clocks. With a small lead the timers run on log time, and slow down too.
     private static final long PERCENT = 100;
     private static final long LARGE_LEAD_SPEED_PERCENT = 50;
@@ -33,6 +36,11 @@ public final class LogClock {
     private final NanoClock monotonicClock;
     private final MedianClock confirmedClock;
     private final MedianClock steppedClock;
+
+    /** The medians that peers report while this operator starts. They can include its clock from before the start. */
+    private final MedianClock reportedMajorityClock;
+
+    private long stepReportDeadlineMs = Long.MIN_VALUE;
 
     /** For each operator, the earliest monotonic time at which it can have read its last sample. */
     private final long[] sampleMonotonicTimesMs;
@@ -61,6 +69,7 @@ public final class LogClock {
         this.monotonicClock = monotonicClock;
         confirmedClock = new MedianClock(operatorCount);
         steppedClock = new MedianClock(operatorCount);
+        reportedMajorityClock = new MedianClock(operatorCount);
         sampleMonotonicTimesMs = new long[operatorCount];
         Arrays.fill(sampleMonotonicTimesMs, Long.MIN_VALUE);
         slewMonotonicMs = getMonotonicMs();
@@ -88,15 +97,30 @@ public final class LogClock {
     }
 
     /**
-     * Records the clock of a peer that has not compared it since its start, and so may report a step as confirmed. It
-     * counts as confirmed only while this operator is starting too.
+     * Records the clock of a peer that has not compared it since its start, and so may report a step as confirmed. While
+     * any operator has an unconfirmed step, the peer keeps its last confirmed time, unless this operator is starting too.
      */
     public void recordStartingPeerTime(int peerId, long confirmedTimeMs, long stepMs, long maxAgeMs) {
-        if (isStartCompared) {
-            recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
+        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
+        if (isStartCompared && getMonotonicMs() < stepReportDeadlineMs) {
             recordSteppedTime(peerId, confirmedTimeMs + stepMs, maxAgeMs);
         } else {
             recordPeerTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
+        }
+    }
+
+    /** Returns the confirmed median for starting peers, or 0 if this operator is starting or knows too few clocks. */
+    public long getMajorityTimeMs() {
+        return isStartCompared
+                        && confirmedClock.findMajorityTimeMs(getMonotonicMs()).isPresent()
+                ? getClusterTimeMs()
+                : 0;
+    }
+
+    /** Records a peer's {@link #getMajorityTimeMs}, before its clock. {@code timeMs} is negative from an earlier release. */
+    public void recordMajorityTime(int peerId, long timeMs, long maxAgeMs) {
+        if (!isStartCompared && timeMs > 0) {
+            reportedMajorityClock.recordTime(peerId, timeMs, getMonotonicMs(), maxAgeMs);
         }
     }
 
@@ -134,13 +158,20 @@ public final class LogClock {
     }
 
     /** This operator may have started during a step. Otherwise a rolling restart would confirm that at once. */
-    private void compareStartWithMajority(long majorityTimeMs) {
+    private void compareStartWithMajority(long estimatedTimeMs) {
         isStartCompared = true;
+        // The peers' own clocks do not show which of two that disagree was right before the step. Their medians do.
+        long majorityTimeMs = reportedMajorityClock.isEmpty() || confirmedClock.canAgreeWithMajority(operatorId)
+                ? estimatedTimeMs
+                : reportedMajorityClock.getUpperMedianMs(getMonotonicMs());
         stepFilter.assumeStepFrom(majorityTimeMs, getMonotonicMs());
         recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
     }
 
     private void recordTime(int id, long confirmedTimeMs, long stepMs, long maxAgeMs) {
+        if (stepMs != 0) {
+            stepReportDeadlineMs = getMonotonicMs() + STEP_REPORT_TIMEOUT_MS;
+        }
         confirmedClock.recordTime(id, confirmedTimeMs, getMonotonicMs(), maxAgeMs);
         recordSteppedTime(id, confirmedTimeMs + stepMs, maxAgeMs);
     }

@@ -104,6 +104,10 @@ final class MedianClock {
         return agreeingCount > minOffsetsMs.length / 2;
     }
 
+    boolean isEmpty() {
+        return knownCount == 0;
+    }
+
     boolean isKnown(int operatorId) {
         return minOffsetsMs[operatorId] != UNKNOWN;
     }
