@@ -1,21 +1,13 @@
 # Journal
 
 The files in this directory record design decisions. `bugs/` has one file for each bug: who found it, its cause, the fix with its
-cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-` or `lead-` names a bug that was found while the others were being fixed.
+cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`, `fifth-` or `lead-` names a bug that was found while the others were being fixed.
 
 | Id | State | Bug |
 | --- | --- | --- |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
-| [fourth-archive-01](bugs/fourth-archive-01-bisection-stalls-on-slow-link.md) | open | The search after a hole stalls on a slow link |
 | [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
-| [fourth-clients-01](bugs/fourth-clients-01-ccxt-symbol-collision.md) | open | Two symbols with one base asset are one market to CCXT |
-| [fourth-clients-02](bugs/fourth-clients-02-order-export-shows-band-edge.md) | open | The export gives a market order the price of the band's edge |
-| [fourth-clients-03](bugs/fourth-clients-03-export-crashes-on-new-market.md) | open | An export fails at a market that was listed after its start |
-| [fourth-clients-04](bugs/fourth-clients-04-at-sign-arguments-expanded.md) | open | The command line expands values that start with `@` |
-| [fourth-clients-05](bugs/fourth-clients-05-ticker-without-backfill.md) | open | The ticker is served before its backfill |
-| [fourth-ops-01](bugs/fourth-ops-01-repeated-funding-credited-twice.md) | open | A funding that is repeated after an accepted loss credits its deposit twice |
 | [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
-| [fourth-record-01](bugs/fourth-record-01-sdk-feeds-freeze-on-silent-gateway.md) | open | A subscriber keeps a frozen gateway for 15 s |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
 | [kb05](bugs/kb05-reused-and-late-ids.md) | open | A reused client order id is taken for a retry, and a late retry for a new order |
 | [kb07-cancel-symbol](bugs/kb07-cancel-symbol-key-without-read-scope.md) | open | A cancel can ignore its symbol |
@@ -73,6 +65,16 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [engine-05](bugs/engine-05-settlement-skips-gain-hold.md) | fixed | A final funding and a settlement leave a deficit that nobody pays |
 | [engine-06](bugs/engine-06-leverage-change-keeps-basis.md) | fixed | A change of leverage lets two accounts drain the fund at a constant index |
 | [engine-07](bugs/engine-07-order-trades-after-dead-man-deadline.md) | fixed | After an outage, an order trades long after the deadline of its dead-man switch |
+| [fifth-audit-01](bugs/fifth-audit-01-late-answer-withdraws-recovery-alarm.md) | fixed | One late answer withdraws the alarm of a waiting recovery, and `declare-lost` is refused |
+| [fifth-clients-01](bugs/fifth-clients-01-listener-exception-stalls-buffered-frames.md) | fixed | An exception of the session's listener stalls the frames that were read with its event |
+| [fifth-clients-02](bugs/fifth-clients-02-second-watch-account-ends-the-first.md) | fixed | A second `watchAccount` ends the first |
+| [fifth-clients-03](bugs/fifth-clients-03-watch-account-ignores-rejection.md) | fixed | `watchAccount` stays silent after its subscription is rejected |
+| [fifth-clients-04](bugs/fifth-clients-04-first-book-callback-unguarded.md) | fixed | `watchBook` throws its callback's exception, and keeps the callback |
+| [fifth-clients-05](bugs/fifth-clients-05-submit-in-callback-deadlocks.md) | fixed | `ExchangeClient.submit` in a callback deadlocks the client |
+| [fifth-clients-06](bugs/fifth-clients-06-amend-ignores-parameters.md) | fixed | An amend ignores `postOnly`, `reduceOnly`, `timeInForce` and `triggerPrice` |
+| [fifth-record-01](bugs/fifth-record-01-restart-adopts-slow-peer.md) | fixed | A restarting operator adopts the former time of one slow peer |
+| [fifth-record-02](bugs/fifth-record-02-corrected-clock-ignored.md) | fixed | The leader keeps a restarted peer's former wrong time without limit |
+| [flaky-archive-hole-test](bugs/flaky-archive-hole-test.md) | fixed | `ArchiveHoleTest` sometimes finds no hole |
 | [found-clients-01](bugs/found-clients-01-pause-expires-later-commands.md) | fixed | After a pause of the client, later commands expire for seconds |
 | [found-clients-02](bugs/found-clients-02-watch-account-disturbs-a-subscription.md) | fixed | `watchAccount` makes a running subscription skip or repeat events |
 | [found-clients-03](bugs/found-clients-03-listener-exception-ends-watch-account.md) | fixed | One exception of the listener ends `watchAccount` |
@@ -126,6 +128,14 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [found-web-02](bugs/found-web-02-full-port-refuses-second-connection.md) | fixed | A full web port refuses the second connection of an address |
 | [found-web-03](bugs/found-web-03-going-back-from-later-rules.md) | fixed | Going back a release after a change of rules crashes the new operators |
 | [found-web-04](bugs/found-web-04-damaged-index-checkpoint-blocks-rebuild.md) | fixed | A damaged index checkpoint makes every rebuild fail |
+| [fourth-archive-01](bugs/fourth-archive-01-bisection-stalls-on-slow-link.md) | fixed | The search after a hole stalls on a slow link |
+| [fourth-clients-01](bugs/fourth-clients-01-ccxt-symbol-collision.md) | fixed | Two symbols with one base asset are one market to CCXT |
+| [fourth-clients-02](bugs/fourth-clients-02-order-export-shows-band-edge.md) | fixed | The export gives a market order the price of the band's edge |
+| [fourth-clients-03](bugs/fourth-clients-03-export-crashes-on-new-market.md) | fixed | An export fails at a market that was listed after its start |
+| [fourth-clients-04](bugs/fourth-clients-04-at-sign-arguments-expanded.md) | fixed | The command line expands values that start with `@` |
+| [fourth-clients-05](bugs/fourth-clients-05-ticker-without-backfill.md) | fixed | The ticker is served before its backfill |
+| [fourth-ops-01](bugs/fourth-ops-01-repeated-funding-credited-twice.md) | fixed | A funding that is repeated after an accepted loss credits its deposit twice |
+| [fourth-record-01](bugs/fourth-record-01-sdk-feeds-freeze-on-silent-gateway.md) | fixed | A subscriber keeps a frozen gateway for 15 s |
 | [fourth-record-02](bugs/fourth-record-02-book-callback-exception-drops-event.md) | fixed | An exception of a book callback drops an event |
 | [fourth-record-03](bugs/fourth-record-03-sdk-fills-delivered-as-account-events.md) | fixed | Fills arrive as account events |
 | [fourth-record-04](bugs/fourth-record-04-refused-subscribe-ends-account-stream.md) | fixed | A refused subscription ends the account stream |

@@ -23,3 +23,12 @@ The median doubled, which fits the gateways' [sync before each release](bugs/kb0
 | p99 on the new cluster | 2.6, 1.2, 1.1 | 3.2, 2.8, 3.4 |
 
 No run had a refusal or a violation, and every run missed some bounds. In the first run of 4cf8e2c the CPUs waited 170 s for their host.
+
+| `failover.toml` at full size: the median of three runs, in ms | 4cf8e2c | 3c9664cf |
+| --- | --- | --- |
+| Gap after a kill, with its range | 68.6 (63.4 to 97.0) | 77.9 (75.3 to 78.5) |
+| Gap after a pause | 75.3 (69.5 to 89.3) | 67.7 (66.8 to 68.8) |
+| Gap after an isolation | 64.9 (60.6 to 75.9) | 76.8 (69.3 to 83.1) |
+| p99 in those three phases | 6.0, 10.8, 3.3 | 7.9, 9.6, 9.2 |
+
+No run had a refusal, a violation or a missed bound. In the first run of 4cf8e2c the CPUs waited 74 s for their host.
