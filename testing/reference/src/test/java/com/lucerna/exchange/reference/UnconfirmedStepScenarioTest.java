@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -55,6 +56,17 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
         assertThat(describeBook()).isEqualTo("1@100 |");
         driver.advanceTime(1);
         assertThat(takeCancelReasons()).containsExactly(OrderReason.DEAD_MAN_SWITCH);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fifth-record-03", message = "reasons of the cancels")
+    void deadManSwitchSurvivesAnInexactCorrectionOfAStep() {
+        placeGuardedBid(1);
+        startStep(HOUR_MS);
+        driver.setClockOffsets(0, 700);
+        driver.executeInputs();
+
+        assertThat(takeCancelReasons()).as("reasons of the cancels").isEmpty();
     }
 
     @Test
