@@ -26,6 +26,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [lead-request-lifetime](bugs/lead-request-lifetime.md) | open | A request that is stamped during a wrong clock step keeps that step as its lifetime |
 | [lead-restart-between-two-clocks](bugs/lead-restart-between-two-clocks.md) | open | A restart confirms a step that is smaller than the error of a fast clock |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | open | A stop order is cancelled with `MARGIN` after a gap in the prices |
+| [lead-unsubscribe-during-rejection](bugs/lead-unsubscribe-during-rejection.md) | open | `unsubscribe` does not end a rejected account stream |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
 | [record-03-unanswered-login-takes-session](bugs/record-03-unanswered-login-takes-session.md) | open | A login without a reply can take the session |

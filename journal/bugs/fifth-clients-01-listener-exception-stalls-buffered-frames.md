@@ -11,7 +11,8 @@ one event arrived with each heartbeat.
 
 **Fix.** The link schedules itself for the next poll before it propagates the exception. This covers every callback that a frame causes. Catching the
 exception in `AsyncSession` was not chosen: a program that drives its own `SessionGroup`, such as the load generator, would no longer see it.
+The timers run in spite of the exception, since a listener can now throw in every duty cycle.
 
-**Cost.** No work is added without an exception. An exception still ends its duty cycle, so the session's timers wait while the listener throws in every cycle.
+**Cost.** No work is added without an exception.
 
-**Test.** `TlsLinkTest.deliversBufferedFramesAfterAListenerException`.
+**Test.** `TlsLinkTest.deliversBufferedFramesAfterAListenerException` and `StreamConsumersTest.runsTimersInADutyCycleWhoseListenerThrows`.

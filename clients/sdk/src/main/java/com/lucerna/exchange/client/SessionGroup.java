@@ -64,7 +64,17 @@ public final class SessionGroup implements Agent {
         nowNs = nanoClock.nanoTime();
         context.setNowNs(nowNs);
         recordStall();
-        int workCount = flush() + network.poll() + eventBacklogs.deliverFrames();
+        int workCount;
+        try {
+            workCount = flush() + network.poll() + eventBacklogs.deliverFrames();
+        } finally {
+            // A listener that throws in every duty cycle must not stop the heartbeats.
+            runDueWork();
+        }
+        return workCount + flush();
+    }
+
+    private void runDueWork() {
         runTimers();
         if (getNowMs() - lastLogoutCheckMs >= TimeUnit.NANOSECONDS.toMillis(TIMER_PERIOD_NS)) {
             lastLogoutCheckMs = getNowMs();
@@ -73,7 +83,6 @@ public final class SessionGroup implements Agent {
         while (!delayedTasks.isEmpty() && delayedTasks.element().dueMs() <= getNowMs()) {
             delayedTasks.remove().action().run();
         }
-        return workCount + flush();
     }
 
     /** Keeps the longest recent interval between two duty cycles, for its own duration and at most {@code MAX_CATCH_UP_MS}. */

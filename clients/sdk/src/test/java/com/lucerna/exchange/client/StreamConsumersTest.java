@@ -1,10 +1,12 @@
 package com.lucerna.exchange.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.client.history.AccountEvent;
 import com.lucerna.exchange.client.history.AccountStream;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
@@ -151,6 +153,39 @@ final class StreamConsumersTest {
         });
 
         assertThat(sequences).containsExactly(5L, 5L);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "lead-unsubscribe-during-rejection", message = "subscriptions after unsubscribe")
+    void endsARejectedStreamAtUnsubscribe() {
+        startStream(6);
+        answerSubscribe(7, SubscriptionStatus.REJECTED);
+
+        session.unsubscribe(FeedKind.ACCOUNT, 0);
+        fixture.advanceTime(2 * RESUBSCRIBE_DELAY_MS);
+
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID))
+                .as("subscriptions after unsubscribe")
+                .isEmpty();
+    }
+
+    @Test
+    void runsTimersInADutyCycleWhoseListenerThrows() {
+        List<String> calls = new ArrayList<>();
+        fixture.session.addAccountListener(
+                new SessionListener() {
+                    @Override
+                    public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
+                        throw new IllegalStateException("the listener fails");
+                    }
+                },
+                () -> session.subscribe(FeedKind.ACCOUNT, 0, 7));
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        fixture.session.scheduleTask(1, () -> calls.add("task"));
+
+        assertThatThrownBy(() -> deliverEvent(7)).hasMessage("the listener fails");
+
+        assertThat(calls).containsExactly("task");
     }
 
     /** Starts a stream at the event after {@code lastSequence}. */
