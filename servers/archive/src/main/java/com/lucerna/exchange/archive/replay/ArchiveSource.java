@@ -17,8 +17,10 @@ import com.lucerna.exchange.operator.service.RestoredEpoch;
 import java.nio.file.Path;
 import java.security.Provider;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +35,7 @@ public final class ArchiveSource implements ReplaySource {
     private final ArchivedLog log;
     private final SnapshotCatalog catalog;
     private final LogCursor cursor;
+    private final List<StartState> states;
     private final StartState start;
 
     /** Opens an archive by its name or its directory. */
@@ -55,7 +58,7 @@ public final class ArchiveSource implements ReplaySource {
         log = new ArchivedLog(directory.getLogDirectory());
         catalog = new SnapshotCatalog(directory.getSnapshotDirectory());
         cursor = new LogCursor(log);
-        List<StartState> states = StartState.listStates(deployment, log, catalog).stream()
+        states = StartState.listStates(deployment, log, catalog).stream()
                 .filter(state -> log.listRanges().stream().anyMatch(range -> range.isContinuationOf(state.position())))
                 .toList();
         Stream<StartState> candidates = Objects.equals(startEpoch, Provider.NEWEST_EPOCH)
@@ -87,6 +90,13 @@ public final class ArchiveSource implements ReplaySource {
     @Override
     public Optional<Checkpoint> findStartCheckpoint() {
         return findCertifiedCheckpoint(start.epoch());
+    }
+
+    @Override
+    public NavigableMap<Long, Long> listStartEpochs() {
+        NavigableMap<Long, Long> epochs = new TreeMap<>();
+        states.forEach(state -> epochs.put(state.position(), state.epoch()));
+        return epochs;
     }
 
     @Override

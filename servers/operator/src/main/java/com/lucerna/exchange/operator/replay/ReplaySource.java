@@ -14,6 +14,8 @@ import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.LogEntry;
+import java.util.Collections;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,11 @@ public interface ReplaySource extends AutoCloseable {
 
     /** Returns the checkpoint of the start state, unless that is the genesis. */
     Optional<Checkpoint> findStartCheckpoint();
+
+    /** Returns, by input position, the epochs at which a {@link Provider} can open this source. */
+    default NavigableMap<Long, Long> listStartEpochs() {
+        return Collections.emptyNavigableMap();
+    }
 
     /** Returns the entries after the start state. */
     Entries openEntries();

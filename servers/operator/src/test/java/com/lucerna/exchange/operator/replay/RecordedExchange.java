@@ -152,7 +152,7 @@ final class RecordedExchange {
                 });
     }
 
-    private static LogEntry createEntry(long position) {
+    static LogEntry createEntry(long position) {
         var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
         LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, position, position * 1000);
         return new LogEntry().wrap(buffer, 0, LogEntry.HEADER_BYTES);
