@@ -96,6 +96,7 @@ final class ArchiveServer {
         logCopier = new LogCopier(
                 log,
                 writer,
+                catalog::abandonSnapshots,
                 clusters,
                 logLoop.createNetwork(credentials),
                 clock,

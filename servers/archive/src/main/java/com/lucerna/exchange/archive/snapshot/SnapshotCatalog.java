@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -47,8 +48,10 @@ public final class SnapshotCatalog {
         try {
             return Optional.of(snapshot.loadState());
         } catch (DamagedArchiveException e) {
-            snapshots.remove(snapshot.getPosition());
-            defects.add(String.valueOf(e.getMessage()));
+            // The file of a snapshot that another thread has removed is missing, which is no defect.
+            if (snapshots.remove(snapshot.getPosition(), snapshot)) {
+                defects.add(String.valueOf(e.getMessage()));
+            }
             return Optional.empty();
         }
     }
@@ -69,7 +72,7 @@ public final class SnapshotCatalog {
     }
 
     /** Repeats the reads of headers that ended in an I/O error, and throws if one does so again. */
-    public void addUnreadFiles() throws IOException {
+    public synchronized void addUnreadFiles() throws IOException {
         for (Path file : List.copyOf(unreadFiles)) {
             unreadFiles.remove(file);
             addFile(file);
@@ -79,7 +82,39 @@ public final class SnapshotCatalog {
         }
     }
 
-    void deleteSnapshot(ArchivedSnapshot snapshot) {
+    /**
+     * Moves the snapshots from {@code firstPosition} on to the subdirectory {@code abandoned}. It can be repeated after a crash.
+     *
+     * @throws UncheckedIOException also if a header cannot be read, since that snapshot's position is unknown
+     */
+    public synchronized void abandonSnapshots(long firstPosition) {
+        try {
+            addUnreadFiles();
+            // This catalog no longer lists a file with a damaged chunk, but the next process would.
+            var stored = new SnapshotCatalog(directory);
+            stored.addUnreadFiles();
+            snapshots.tailMap(firstPosition).clear();
+            for (ArchivedSnapshot snapshot :
+                    stored.snapshots.tailMap(firstPosition).values()) {
+                moveToAbandoned(snapshot.file());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot abandon the snapshots from position=" + firstPosition + ": " + e, e);
+        }
+    }
+
+    private void moveToAbandoned(Path file) throws IOException {
+        Path targetDirectory = Files.createDirectories(directory.resolve("abandoned"));
+        DurableFiles.syncDirectory(directory);
+        Files.move(
+                file,
+                Files.createTempFile(targetDirectory, file.getFileName() + "-", ""),
+                StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncDirectory(targetDirectory);
+        DurableFiles.syncDirectory(directory);
+    }
+
+    synchronized void deleteSnapshot(ArchivedSnapshot snapshot) {
         snapshots.remove(snapshot.getPosition());
         DurableFiles.deleteFile(snapshot.file());
     }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.operator.state.LogEntry;
 import java.io.IOException;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ final class EntryMerger {
     private final ArchivedLog log;
     private final LogWriter writer;
     private final HistoryCheck history;
+    private final LongConsumer snapshotRemover;
     private LogCursor cursor;
 
     /** The start of a hole that damage made, or 0. It is filled if an operator still holds it. */
@@ -58,7 +60,9 @@ final class EntryMerger {
 
     private long comparedPosition;
 
-    EntryMerger(ArchivedLog log, LogWriter writer, HistoryCheck history) {
+    /** {@code snapshotRemover} durably removes the snapshots from the given position on. */
+    EntryMerger(ArchivedLog log, LogWriter writer, LongConsumer snapshotRemover, HistoryCheck history) {
+        this.snapshotRemover = snapshotRemover;
         this.history = history;
         repairPosition = writer.getDamagedPosition();
         this.log = log;
@@ -136,8 +140,14 @@ final class EntryMerger {
         unconfirmedPosition = -1;
         conflictPosition = 0;
         unavailablePosition = 0;
-        history.markFollowed();
+        markHistoryFollowed();
         return true;
+    }
+
+    /** A snapshot can lie after the last entry, and then no comparison of entries has confirmed it. */
+    private void markHistoryFollowed() {
+        snapshotRemover.accept(log.getLastPosition() + 1);
+        history.markFollowed();
     }
 
     private void abandonEntries(long position) throws IOException {
@@ -145,6 +155,10 @@ final class EntryMerger {
                 "the entries from position={} to position={} are replaced; they move to the directory abandoned",
                 position,
                 log.getLastPosition());
+        // A repair copies the same entries again. Otherwise the snapshots go first, so that a crash repeats both steps.
+        if (position != repairPosition || history.isReplaced()) {
+            snapshotRemover.accept(position);
+        }
         writer.truncateLog(position);
         cursor.close();
         cursor = new LogCursor(log);
@@ -190,7 +204,7 @@ final class EntryMerger {
             abandonEntries(position);
         }
         if (history.isReplaced()) {
-            history.markFollowed();
+            markHistoryFollowed();
         }
         if (position > log.getLastPosition() + 1) {
             LOGGER.warn(

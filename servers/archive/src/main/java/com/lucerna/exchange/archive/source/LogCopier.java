@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
@@ -83,6 +84,7 @@ public final class LogCopier implements Agent {
     public LogCopier(
             ArchivedLog log,
             LogWriter writer,
+            LongConsumer snapshotRemover,
             ClusterFinder clusters,
             Network network,
             NanoClock clock,
@@ -92,6 +94,7 @@ public final class LogCopier implements Agent {
         this(
                 log,
                 writer,
+                snapshotRemover,
                 clusters,
                 network,
                 clock,
@@ -104,6 +107,7 @@ public final class LogCopier implements Agent {
     LogCopier(
             ArchivedLog log,
             LogWriter writer,
+            LongConsumer snapshotRemover,
             ClusterFinder clusters,
             Network network,
             NanoClock clock,
@@ -119,7 +123,7 @@ public final class LogCopier implements Agent {
         this.clock = clock;
         this.wakeReader = wakeReader;
         holeTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.holeTimeoutMs());
-        merger = new EntryMerger(log, writer, history);
+        merger = new EntryMerger(log, writer, snapshotRemover, history);
         try (var cursor = new LogCursor(log)) {
             LogEntry last = cursor.readEntry(log.getLastPosition());
             lastGeneration = last == null ? 0 : last.getGeneration();

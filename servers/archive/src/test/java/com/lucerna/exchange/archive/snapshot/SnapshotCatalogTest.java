@@ -53,6 +53,27 @@ class SnapshotCatalogTest {
         }
     }
 
+    @Test
+    void keepsTheFileOfEachAbandonedSnapshotOfAReusedEpoch() throws IOException {
+        for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
+            ArchivedSnapshot snapshot = writeSnapshot();
+            byte[] expectedBytes = Files.readAllBytes(snapshot.file());
+            var catalog = new SnapshotCatalog(directory);
+            catalog.abandonSnapshots(snapshot.getPosition() + 1);
+            assertThat(catalog.listSnapshots()).containsExactly(snapshot);
+
+            catalog.abandonSnapshots(snapshot.getPosition());
+
+            assertThat(catalog.listSnapshots()).isEmpty();
+            assertThat(catalog.loadState(snapshot)).isEmpty();
+            assertThat(catalog.listDefects()).isEmpty();
+            assertThat(new SnapshotCatalog(directory).listSnapshots()).isEmpty();
+            assertThat(directory.resolve("abandoned").toFile().listFiles())
+                    .hasSize(restoreCount)
+                    .allSatisfy(file -> assertThat(file).hasBinaryContent(expectedBytes));
+        }
+    }
+
     private ArchivedSnapshot writeSnapshot() throws IOException {
         var entry = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
         LogEntry.putHeader(entry, 0, EntryKind.EPOCH_END, 1, 1, TIME_MS);

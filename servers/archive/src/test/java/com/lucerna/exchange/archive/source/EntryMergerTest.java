@@ -1,6 +1,7 @@
 package com.lucerna.exchange.archive.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogWriter;
@@ -11,7 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +26,7 @@ class EntryMergerTest {
     @TempDir
     Path directory;
 
+    private final NavigableSet<Long> snapshotPositions = new TreeSet<>();
     private boolean isRestored;
     private long latestCheckpointPosition;
     private long owedPosition;
@@ -36,6 +40,46 @@ class EntryMergerTest {
         expected.addAll(Collections.nCopies(121 - forkPosition, 2L));
         assertThat(followCluster(forkPosition, prunedPosition)).isEqualTo(expected);
         assertThat(Files.exists(directory.resolve("abandoned"))).isEqualTo(forkPosition <= 100);
+    }
+
+    /** The snapshot at position 105 was stored before a crash lost the entries after position 100. */
+    @ParameterizedTest(name = "forkPosition={0} prunedPosition={1}")
+    @CsvSource({"40, 0, 39", "41, 0, 40", "35, 50, 30", "35, 110, 30", "101, 0, 100"})
+    void removesTheSnapshotsOfAReplacedHistory(int forkPosition, long prunedPosition, long expectedLastPosition)
+            throws IOException {
+        isRestored = true;
+        checkpointPositions = List.of(30L);
+        snapshotPositions.addAll(List.of(30L, 39L, 40L, 100L, 105L));
+
+        followCluster(forkPosition, prunedPosition);
+
+        assertThat(snapshotPositions.last()).isEqualTo(expectedLastPosition);
+    }
+
+    /** Only the replaced entries make the next process find the conflict again. */
+    @Test
+    void keepsReplacedEntriesUntilTheirSnapshotsAreRemoved() throws IOException {
+        var log = new ArchivedLog(directory);
+        try (var writer = new LogWriter(log, 600, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, 100);
+            var merger = new EntryMerger(
+                    log,
+                    writer,
+                    _ -> {
+                        throw new IllegalStateException("injected failure");
+                    },
+                    createHistoryCheck(40, 0));
+            merger.mergeEntry(TestEntries.createEntry(39, 1));
+
+            assertThatThrownBy(() -> merger.mergeEntry(TestEntries.createEntry(40, 2)))
+                    .hasMessage("injected failure");
+
+            assertThat(log.getLastPosition()).isEqualTo(100);
+        }
+    }
+
+    private void removeSnapshots(long firstPosition) {
+        snapshotPositions.tailSet(firstPosition).clear();
     }
 
     @Test
@@ -73,7 +117,7 @@ class EntryMergerTest {
         var log = new ArchivedLog(directory);
         try (var writer = new LogWriter(log, 600, Runnable::run)) {
             TestEntries.appendEntries(writer, 1, 100);
-            var merger = new EntryMerger(log, writer, createHistoryCheck(101, 0));
+            var merger = new EntryMerger(log, writer, this::removeSnapshots, createHistoryCheck(101, 0));
             long prunedPosition = 1_000;
             for (int streamCount = 0; streamCount < 100 && log.getLastPosition() == 100; streamCount++) {
                 long position = merger.getStartPosition(prunedPosition + 1_000);
@@ -113,9 +157,12 @@ class EntryMergerTest {
         // A start that ends before it has reached an operator.
         new LogWriter(new ArchivedLog(directory), Long.MAX_VALUE, Runnable::run).close();
 
+        snapshotPositions.add(90L);
+
         List<Long> numbers = followCluster(121, prunedPosition);
 
         assertThat(Collections.frequency(numbers, 1L)).isEqualTo(120 - missingCount);
+        assertThat(snapshotPositions).containsExactly(90L);
     }
 
     private HistoryCheck createHistoryCheck(long forkPosition, long prunedPosition) {
@@ -143,7 +190,8 @@ class EntryMergerTest {
         var log = new ArchivedLog(directory);
         try (var writer = new LogWriter(log, 600, Runnable::run)) {
             TestEntries.appendEntries(writer, log.getLastPosition() + 1, 100);
-            var merger = new EntryMerger(log, writer, createHistoryCheck(forkPosition, prunedPosition));
+            var merger = new EntryMerger(
+                    log, writer, this::removeSnapshots, createHistoryCheck(forkPosition, prunedPosition));
             for (int streamCount = 0; log.getLastPosition() < 120; streamCount++) {
                 assertThat(streamCount).isLessThan(40);
                 assertThat(merger.prepareStream()).isTrue();

@@ -168,6 +168,7 @@ class LogCopierTest {
         return new LogCopier(
                 log,
                 writer,
+                _ -> {},
                 createClusterFinder(generationCount),
                 new MockNetwork(),
                 () -> TimeUnit.MILLISECONDS.toNanos(nowMs),
