@@ -20,6 +20,13 @@ public record SecretFingerprints(Path file) {
     private static final String HASH_TAG = "lucerna.secret-fingerprint.v1";
     private static final Pattern VERSION_LINE = Pattern.compile("^version=([0-9]{1,18})$", Pattern.MULTILINE);
 
+    /** An id is a prefix of a fingerprint, because every release accepts a secret whose whole fingerprint is in the file. */
+    private static final int ID_LENGTH = 16;
+
+    private static final Pattern FINGERPRINT_LINE =
+            Pattern.compile("^([0-9a-f]{" + ID_LENGTH + "})[0-9a-f]+$", Pattern.MULTILINE);
+    private static final Pattern SECRET_ID_LINE = Pattern.compile("^secret_id=([0-9a-f]+)$", Pattern.MULTILINE);
+
     public static SecretFingerprints forApiSecrets(Deployment deployment) {
         return new SecretFingerprints(deployment.directory().resolve("api-master.fingerprints"));
     }
@@ -53,10 +60,37 @@ public record SecretFingerprints(Path file) {
 
     /** Returns one number for each change of the secrets that has led to this file, the newest first. */
     public List<Long> readVersions() {
-        return VERSION_LINE
+        return readValues(VERSION_LINE).stream().map(Long::valueOf).toList();
+    }
+
+    /**
+     * Returns whether this file has recorded the newest secret of {@code earlier}, and accepts only secrets that are newer or that
+     * {@code earlier} accepts too. This orders files without versions, which release 4cf8e2c wrote.
+     */
+    public boolean isSuccessorOf(SecretFingerprints earlier) {
+        List<String> earlierIds = earlier.readValues(FINGERPRINT_LINE);
+        if (earlierIds.isEmpty()) {
+            return true;
+        }
+        List<String> ids = readSecretIds();
+        int earlierIndex = ids.indexOf(earlierIds.getFirst());
+        return earlierIndex >= 0
+                && readValues(FINGERPRINT_LINE).stream()
+                        .allMatch(id -> ids.indexOf(id) < earlierIndex || earlierIds.contains(id));
+    }
+
+    /** Returns the ids of the valid secrets and of the recorded retired ones, the newest first. */
+    private List<String> readSecretIds() {
+        return Stream.concat(readValues(SECRET_ID_LINE).stream(), readValues(FINGERPRINT_LINE).stream())
+                .distinct()
+                .toList();
+    }
+
+    private List<String> readValues(Pattern linePattern) {
+        return linePattern
                 .matcher(Files.exists(file) ? readText() : "")
                 .results()
-                .map(match -> Long.parseLong(match.group(1)))
+                .map(match -> match.group(1))
                 .toList();
     }
 
@@ -76,11 +110,19 @@ public record SecretFingerprints(Path file) {
         String versionLines = Stream.concat(Stream.of(version), earlierVersions.stream())
                 .map(number -> "version=" + number + "\n")
                 .collect(Collectors.joining());
+        List<String> earlierIds = readSecretIds();
+        Stream<String> newIds = secrets.stream()
+                .map(secret -> computeFingerprint(secret).substring(0, ID_LENGTH))
+                .distinct()
+                .filter(id -> !earlierIds.contains(id));
+        String idLines = Stream.concat(newIds, earlierIds.stream())
+                .map(id -> "secret_id=" + id + "\n")
+                .collect(Collectors.joining());
         DurableFiles.replaceFile(
                 file,
                 secrets.stream()
                         .map(secret -> computeFingerprint(secret) + "\n")
-                        .collect(Collectors.joining("", "", versionLines)),
+                        .collect(Collectors.joining("", "", versionLines + idLines)),
                 DurableFiles.Access.PUBLIC);
     }
 

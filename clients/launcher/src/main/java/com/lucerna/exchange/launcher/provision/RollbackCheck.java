@@ -6,6 +6,10 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.UserInputException;
+import java.nio.file.Files;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Refuses an outdated bundle that would undo a revocation, a restore or a rotation that its host knows of. */
 final class RollbackCheck {
@@ -24,11 +28,31 @@ final class RollbackCheck {
             throw createRefusal("the restore with history_id=" + historyId
                     + ", whose history.toml the administrator's directory needs");
         }
-        if (!SecretFingerprints.forApiSecrets(merged)
-                .readVersions()
-                .containsAll(SecretFingerprints.forApiSecrets(installed).readVersions())) {
+        Set<Integer> missingKeyIds =
+                new TreeSet<>(ExchangeHistory.loadHistory(installed).parseRevokedKeyIds());
+        missingKeyIds.removeAll(ExchangeHistory.loadHistory(merged).parseRevokedKeyIds());
+        if (!missingKeyIds.isEmpty()) {
+            throw createRefusal("revoked_key_ids=" + missingKeyIds + ", which the administrator's history.toml needs");
+        }
+        var installedSecrets = SecretFingerprints.forApiSecrets(installed);
+        var mergedSecrets = SecretFingerprints.forApiSecrets(merged);
+        if (!mergedSecrets.readVersions().containsAll(installedSecrets.readVersions())) {
             throw createRefusal("a change of the master secret");
         }
+        // Other hosts hold no master secret, and skip the bundles of a rotation.
+        if (installedSecrets.readVersions().isEmpty()
+                && hasGatewaySecret(installed)
+                && !mergedSecrets.isSuccessorOf(installedSecrets)) {
+            throw new UserInputException(
+                    "the bundle's master secret is not a known successor of this host's, and may be a retired one. "
+                            + BACKUP_INSTRUCTION + ". If instead this host has missed a rotation, delete "
+                            + installedSecrets.file() + " and repeat this command");
+        }
+    }
+
+    private static boolean hasGatewaySecret(Deployment deployment) {
+        return IntStream.range(0, deployment.exchange().gateways().size())
+                .anyMatch(index -> Files.exists(deployment.getMasterSecretFile(Deployment.getGatewayName(index))));
     }
 
     private static RevocationList loadRevocations(Deployment deployment) {

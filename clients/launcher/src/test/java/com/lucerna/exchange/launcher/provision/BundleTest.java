@@ -11,6 +11,7 @@ import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.MasterSecrets;
+import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
@@ -30,6 +31,8 @@ import org.agrona.IoUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BundleTest {
     private static final List<String> BLUE_HOSTS = List.of("127.0.1.1", "127.0.1.2", "127.0.1.3");
@@ -189,6 +192,72 @@ class BundleTest {
                 REPLACE_EXISTING);
 
         assertThat(installBundle("gateway-0")).isEqualTo(expectedFingerprint);
+    }
+
+    @ParameterizedTest(name = "backupStep={0} installedStep={1} isBackupRotated={2}")
+    @CsvSource({"0, 1, false", "0, 2, false", "1, 2, false", "0, 2, true", "1, 2, true"})
+    void outdatedBundleUndoesNoUnversionedRotation(int backupStep, int installedStep, boolean isBackupRotated)
+            throws IOException {
+        runUnversionedSteps(0, backupStep);
+        Deployment backup = copyAdministratorDirectory();
+        runUnversionedSteps(backupStep, installedStep);
+        installBundle("gateway-0");
+        List<byte[]> expectedSecrets = MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0");
+        administrator = backup;
+        if (isBackupRotated) {
+            MasterSecrets.startRotation(administrator);
+        }
+
+        assertThatThrownBy(() -> installBundle("gateway-0")).hasMessageContaining("master secret");
+
+        assertThat(MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0"))
+                .containsExactlyElementsOf(expectedSecrets);
+    }
+
+    @Test
+    void hostsWithUnversionedFingerprintsInstallLaterBundles() throws IOException {
+        runUnversionedSteps(0, 0);
+        installBundle("operator-1-0");
+        installBundle("gateway-0");
+        for (int step = 0; step < 3; step++) {
+            runUnversionedSteps(step, step + 1);
+            installBundle("gateway-0");
+            installBundle("gateway-0");
+        }
+        MasterSecrets.finishRotation(administrator);
+        MasterSecrets.startRotation(administrator);
+        MasterSecrets.finishRotation(administrator);
+
+        assertThat(installBundle("operator-1-0")).isEqualTo(installBundle("gateway-0"));
+
+        assertThat(MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0"))
+                .containsExactlyElementsOf(MasterSecrets.readSecrets(administrator, Deployment.ADMINISTRATOR_NAME));
+    }
+
+    /** Rotates in even steps and retires in odd ones, and leaves the fingerprint file in the format of release 4cf8e2c. */
+    private void runUnversionedSteps(int firstStep, int endStep) throws IOException {
+        Bundle.writeBundles(administrator);
+        for (int step = firstStep; step < endStep; step++) {
+            if (step % 2 == 0) {
+                MasterSecrets.startRotation(administrator);
+            } else {
+                MasterSecrets.finishRotation(administrator);
+            }
+        }
+        Path file = SecretFingerprints.forApiSecrets(administrator).file();
+        Files.write(
+                file,
+                Files.readAllLines(file).stream()
+                        .filter(line -> !line.contains("="))
+                        .toList());
+    }
+
+    @Test
+    void bundleOfTheSameHistoryRemovesNoRevokedKeyId() {
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5").saveHistory(administrator);
+        assertOutdatedBundleIsRefused(
+                "revoked_key_ids=[7]",
+                () -> new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5,7").saveHistory(administrator));
     }
 
     @Test
