@@ -75,6 +75,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-clients-06](bugs/fifth-clients-06-amend-ignores-parameters.md) | fixed | An amend ignores `postOnly`, `reduceOnly`, `timeInForce` and `triggerPrice` |
 | [fifth-record-01](bugs/fifth-record-01-restart-adopts-slow-peer.md) | fixed | A restarting operator adopts the former time of one slow peer |
 | [fifth-record-02](bugs/fifth-record-02-corrected-clock-ignored.md) | fixed | The leader keeps a restarted peer's former wrong time without limit |
+| [fifth-record-03](bugs/fifth-record-03-inexact-correction-confirms-step.md) | fixed | An inexact correction of a wrong clock fires dead-man switches early |
 | [flaky-archive-hole-test](bugs/flaky-archive-hole-test.md) | fixed | `ArchiveHoleTest` sometimes finds no hole |
 | [found-clients-01](bugs/found-clients-01-pause-expires-later-commands.md) | fixed | After a pause of the client, later commands expire for seconds |
 | [found-clients-02](bugs/found-clients-02-watch-account-disturbs-a-subscription.md) | fixed | `watchAccount` makes a running subscription skip or repeat events |

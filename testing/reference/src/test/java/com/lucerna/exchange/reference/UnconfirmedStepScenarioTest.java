@@ -3,7 +3,6 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -59,7 +58,6 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "fifth-record-03", message = "reasons of the cancels")
     void deadManSwitchSurvivesAnInexactCorrectionOfAStep() {
         placeGuardedBid(1);
         startStep(HOUR_MS);
@@ -67,6 +65,18 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
         driver.executeInputs();
 
         assertThat(takeCancelReasons()).as("reasons of the cancels").isEmpty();
+    }
+
+    @Test
+    void deadManSwitchSurvivesACorrectionInSeveralParts() {
+        placeGuardedBid(1);
+        startStep(HOUR_MS);
+        for (long errorMs : new long[] {HOUR_MS / 2, HOUR_MS / 4, 0}) {
+            driver.setClockOffsets(0, errorMs);
+            driver.executeInputs();
+        }
+
+        assertThat(takeCancelReasons()).isEmpty();
     }
 
     @Test

@@ -61,17 +61,25 @@ public final class UnconfirmedStep {
         long previousLatestMs = RuleClocks.getLatestMs(global);
         if (stepMs == 0) {
             if (widthMs > 0 && RuleClocks.getEarliestMs(global) == previousLatestMs && earliestMs >= previousLatestMs) {
-                GlobalRecord.STEP_MS.set(global, widthMs);
-                GlobalRecord.STEP_ORDER_ID.set(global, GlobalRecord.LAST_ORDER_ID.get(global));
+                startStep(widthMs);
             }
             return false;
         }
         if (Math.abs(widthMs - stepMs) <= stepMs / CHANGE_DIVISOR) {
             return false;
         }
-        boolean isUndone = widthMs == 0 && previousLatestMs - latestMs > stepMs / CHANGE_DIVISOR;
+        boolean isUndone = widthMs < stepMs && previousLatestMs - latestMs > stepMs / CHANGE_DIVISOR;
         endStep(isUndone);
+        if (isUndone && widthMs > 0 && earliestMs >= RuleClocks.getEarliestMs(global)) {
+            // What an inexact correction leaves is a step of its own.
+            startStep(widthMs);
+        }
         return isUndone;
+    }
+
+    private void startStep(long stepMs) {
+        GlobalRecord.STEP_MS.set(global, stepMs);
+        GlobalRecord.STEP_ORDER_ID.set(global, GlobalRecord.LAST_ORDER_ID.get(global));
     }
 
     /** Unless the step was undone, it counts as time that has passed. The global record must be writable. */

@@ -27,15 +27,17 @@ final class UnconfirmedStep {
     /** Takes the bounds of a batch before the state does, and returns whether they undo a step. */
     boolean updateStep(long earliestMs, long latestMs) {
         long widthMs = latestMs - earliestMs;
-        if (stepMs == 0 && state.earliestMs == state.latestMs && earliestMs >= state.earliestMs) {
+        boolean canBegin = stepMs == 0 && state.earliestMs == state.latestMs;
+        boolean isUndone = false;
+        if (stepMs > 0 && Math.abs(widthMs - stepMs) > stepMs / 4) {
+            isUndone = widthMs < stepMs && latestMs < state.latestMs - stepMs / 4;
+            endStep(isUndone);
+        }
+        if ((canBegin || isUndone) && earliestMs >= state.earliestMs) {
             stepMs = widthMs;
             firstOrderId = state.lastOrderId + 1;
-        } else if (stepMs > 0 && Math.abs(widthMs - stepMs) > stepMs / 4) {
-            boolean isUndone = widthMs == 0 && latestMs < state.latestMs - stepMs / 4;
-            endStep(isUndone);
-            return isUndone;
         }
-        return false;
+        return isUndone;
     }
 
     void endStep(boolean isUndone) {
