@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** Only new orders had their parameters' names checked.
 
-**Fix.** An amend with a term that it cannot observe is error -1104.
+**Fix.** An amend with a term that it cannot observe is error -1104. The first version still accepted `postOnly=false` and a new client order id, which a second model tester found.
 
 **Cost.** That includes a term that the order already has. A client must omit it.
 

@@ -33,9 +33,17 @@ record AmendTerms(long priceTicks, long quantityLots, Market market, Side side, 
     static AmendTerms parseTerms(Parameters parameters, Market market) {
         parameters.checkNames(NAMES);
         for (String flagName : List.of("postOnly", "reduceOnly")) {
-            if (parameters.getFlag(flagName)) {
+            if (parameters.has(flagName)) {
                 throw new ApiException(
                         ApiException.UNREAD_PARAMETER, "An amend keeps the order's " + flagName + "; omit it.");
+            }
+        }
+        for (String idName : List.of("clientOrderId", "newClientOrderId")) {
+            if (parameters.has(idName)
+                    && !parameters.getText(idName).equals(parameters.getText("origClientOrderId", ""))) {
+                throw new ApiException(
+                        ApiException.UNREAD_PARAMETER,
+                        "An amend cannot change the client order id; omit " + idName + ".");
             }
         }
         MarketParameters units = market.getParameters();

@@ -54,13 +54,22 @@ class OrderTargetTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"postOnly=true", "reduceOnly=true", "timeInForce=GTX", "triggerPrice=9", "goodTillDate=1"})
+    @ValueSource(
+            strings = {
+                "postOnly=true",
+                "reduceOnly=true",
+                "timeInForce=GTX",
+                "triggerPrice=9",
+                "goodTillDate=1",
+                "postOnly=false",
+                "newClientOrderId=b"
+            })
     void refusesAnAmendWithATermThatItWouldIgnore(String term) throws Exception {
         orders.addOrder(1, "a", 5, 0);
 
         assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=1&" + term).getCode())
                 .isEqualTo(ApiException.UNREAD_PARAMETER);
-        assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=1&reduceOnly=false&clientOrderId=a&modifyId=3")
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=1&origClientOrderId=a&clientOrderId=a&modifyId=3")
                         .status())
                 .isEqualTo(200);
     }
