@@ -6,6 +6,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | Id | State | Bug |
 | --- | --- | --- |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
+| [fifth-servers-01](bugs/fifth-servers-01-accept-loss-exceeds-mirror-body.md) | open | A very large loss cannot be accepted with a separate mirror |
 | [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
 | [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
@@ -73,9 +74,13 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-clients-04](bugs/fifth-clients-04-first-book-callback-unguarded.md) | fixed | `watchBook` throws its callback's exception, and keeps the callback |
 | [fifth-clients-05](bugs/fifth-clients-05-submit-in-callback-deadlocks.md) | fixed | `ExchangeClient.submit` in a callback deadlocks the client |
 | [fifth-clients-06](bugs/fifth-clients-06-amend-ignores-parameters.md) | fixed | An amend ignores `postOnly`, `reduceOnly`, `timeInForce` and `triggerPrice` |
+| [fifth-ops-01](bugs/fifth-ops-01-archive-keeps-abandoned-snapshots.md) | fixed | An archive keeps the snapshots of a replaced history |
+| [fifth-ops-02](bugs/fifth-ops-02-restore-misses-revocation-in-archive.md) | fixed | A restore misses a revocation that the archive on its host holds |
+| [fifth-ops-03](bugs/fifth-ops-03-bundle-revives-retired-secret.md) | fixed | An outdated bundle revives a master secret that release 4cf8e2c retired |
 | [fifth-record-01](bugs/fifth-record-01-restart-adopts-slow-peer.md) | fixed | A restarting operator adopts the former time of one slow peer |
 | [fifth-record-02](bugs/fifth-record-02-corrected-clock-ignored.md) | fixed | The leader keeps a restarted peer's former wrong time without limit |
 | [fifth-record-03](bugs/fifth-record-03-inexact-correction-confirms-step.md) | fixed | An inexact correction of a wrong clock fires dead-man switches early |
+| [fifth-servers-02](bugs/fifth-servers-02-receipt-names-wrong-funding.md) | fixed | A funding from 0.1.0 is deposited twice after an accepted loss |
 | [flaky-archive-hole-test](bugs/flaky-archive-hole-test.md) | fixed | `ArchiveHoleTest` sometimes finds no hole |
 | [found-clients-01](bugs/found-clients-01-pause-expires-later-commands.md) | fixed | After a pause of the client, later commands expire for seconds |
 | [found-clients-02](bugs/found-clients-02-watch-account-disturbs-a-subscription.md) | fixed | `watchAccount` makes a running subscription skip or repeat events |
@@ -176,6 +181,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [lead-accept-loss-drops-revoked-keys](bugs/lead-accept-loss-drops-revoked-keys.md) | fixed | `registry --accept-loss` forgets revoked keys |
 | [lead-approval-keeps-old-addresses](bugs/lead-approval-keeps-old-addresses.md) | fixed | A repeated approval signs the old addresses |
 | [lead-archived-position-after-rollback](bugs/lead-archived-position-after-rollback.md) | fixed | A position of a replaced history releases new entries |
+| [lead-bundle-drops-revoked-key-ids](bugs/lead-bundle-drops-revoked-key-ids.md) | fixed | A bundle undoes a merged list of revoked keys |
 | [lead-concurrent-close](bugs/lead-concurrent-close.md) | fixed | `close()` throws when two threads call it |
 | [lead-diff-ignores-damage](bugs/lead-diff-ignores-damage.md) | fixed | `diff` exits with 0 on damaged data |
 | [lead-early-epoch](bugs/lead-early-epoch-advances-handoff.md) | fixed | An early epoch for a lagging operator brings an announced handoff forward |

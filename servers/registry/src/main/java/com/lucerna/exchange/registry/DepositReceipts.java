@@ -60,7 +60,9 @@ final class DepositReceipts {
         long lastNumber = precedingNumber + entries.size();
         long endNumber = entries.getLast().isFromWallet() ? lastNumber : fundings.findEndNumber(lastNumber);
         List<DepositReceipt.Funding> entryFundings =
-                fundings.listFundingsWithDeposits(precedingNumber, endNumber, DepositReceipt.MAX_FUNDING_COUNT);
+                fundings.listFundings(precedingNumber, endNumber, DepositReceipt.MAX_FUNDING_COUNT).stream()
+                        .limit(DepositReceipt.MAX_FUNDING_COUNT)
+                        .toList();
         if (entryFundings.size() == DepositReceipt.MAX_FUNDING_COUNT) {
             lastNumber = Math.min(lastNumber, entryFundings.getLast().lastDepositNumber());
         }
@@ -162,7 +164,7 @@ final class DepositReceipts {
      * request may have been repeated since, and its entry is not restored.
      */
     private void restoreEntries(DepositReceipt receipt, List<String> report) {
-        Set<DepositReceipt.Funding> restoredFundings = new LinkedHashSet<>();
+        Set<Long> restoredEndNumbers = new LinkedHashSet<>();
         long number = receipt.firstNumber();
         long precedingTotal = receipt.precedingTotal();
         for (DepositReceipt.Entry entry : receipt.entries()) {
@@ -172,7 +174,7 @@ final class DepositReceipts {
                     replaceUnknownDeposits(number, precedingTotal + entry.amount(), report);
                 } else {
                     long debitedAmount = ledger.restoreDeposit(entry);
-                    entryFunding.ifPresent(restoredFundings::add);
+                    entryFunding.ifPresent(funding -> restoredEndNumbers.add(funding.lastDepositNumber()));
                     report.add("restored deposit_number=" + number
                             + formatDebit(entry.accountId(), entry.amount(), debitedAmount));
                 }
@@ -180,7 +182,9 @@ final class DepositReceipts {
             number++;
             precedingTotal += entry.amount();
         }
-        restoredFundings.forEach(funding -> fundings.restoreFunding(funding, receipt.getLastNumber()));
+        receipt.fundings().stream()
+                .filter(funding -> restoredEndNumbers.contains(funding.lastDepositNumber()))
+                .forEach(funding -> fundings.restoreFunding(funding, receipt.getLastNumber()));
     }
 
     private boolean hasExecuted(DepositReceipt.Entry entry, Optional<DepositReceipt.Funding> entryFunding) {

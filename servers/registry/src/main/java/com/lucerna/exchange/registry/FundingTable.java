@@ -64,7 +64,7 @@ record FundingTable(JournaledTables tables) {
      * Returns the first {@code limit} fundings whose last deposit is in ({@code afterNumber}, {@code lastNumber}]. Of those that ended
      * at one number, only the first can have deposits.
      */
-    List<Funding> listFundingsWithDeposits(long afterNumber, long lastNumber, int limit) {
+    private List<Funding> listFundingsWithDeposits(long afterNumber, long lastNumber, int limit) {
         return tables.queryRows(FundingTable::mapFunding, """
                 SELECT fundings.*, min(fundings.rowid) FROM fundings CROSS JOIN deposits ON number = last_deposit_number
                 WHERE last_deposit_number > ? AND last_deposit_number <= ? AND deposits.request_id IS NULL

@@ -359,7 +359,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         });
     }
 
-    private static String readSchema() {
+    static String readSchema() {
         try (InputStream schema = Objects.requireNonNull(SqliteRegistry.class.getResourceAsStream("tables.sql"))) {
             return new String(schema.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
