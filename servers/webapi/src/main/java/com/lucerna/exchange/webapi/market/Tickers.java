@@ -40,10 +40,15 @@ final class Tickers {
     /** The time of the feed's last fill before the gaps that the present backfill covers. */
     private long missingFromMs;
 
+    /** The window's start without an archive: the feed has had no gap since. 0 if no gap has followed a fill. */
+    private long contiguousFromMs;
+
     private long lastFillTimeMs;
+    private boolean hasGapAfterLastFill;
     private long gapCount;
     private boolean hasFeedStarted;
     private boolean isBackfilling;
+    private boolean isAttemptRunning;
 
     /** A gateway's list of archives is fixed at its start. */
     private boolean hasArchive = true;
@@ -55,6 +60,9 @@ final class Tickers {
 
     /** Returns nothing while the statistics may lack trades that an archive has. */
     Optional<TradeStatistics> findStatistics(int marketId) {
+        if (!hasArchive) {
+            getStatistics(marketId).limitWindow(contiguousFromMs);
+        }
         boolean isAwaitingArchive =
                 hasArchive && isBackfilling && (completeFromMs == 0 || incompleteMarketIds.contains(marketId));
         return hasFeedStarted && !isAwaitingArchive ? Optional.of(getStatistics(marketId)) : Optional.empty();
@@ -70,6 +78,10 @@ final class Tickers {
 
     void addFill(FillEventDecoder fill) {
         lastFillTimeMs = fill.timeMs();
+        if (hasGapAfterLastFill) {
+            hasGapAfterLastFill = false;
+            contiguousFromMs = lastFillTimeMs + 1;
+        }
         if (fill.kind() != FillKind.DELEVERAGE) {
             getStatistics(fill.marketId()).addTrade(fill.tradeId(), fill.timeMs(), fill.priceTicks(), fill.lots());
         }
@@ -80,14 +92,21 @@ final class Tickers {
         gapCount++;
         completeFromMs = 0;
         statistics.values().forEach(TradeStatistics::forgetLastTrade);
+        if (lastFillTimeMs > 0) {
+            hasGapAfterLastFill = true;
+            contiguousFromMs = lastFillTimeMs + 1;
+        }
         if (!isBackfilling) {
             missingFromMs = lastFillTimeMs;
             isBackfilling = true;
+        }
+        if (!isAttemptRunning) {
             runBackfill();
         }
     }
 
     private void runBackfill() {
+        isAttemptRunning = true;
         long startGapCount = gapCount;
         var _ = session.getFirstLogin()
                 .thenCompose(_ -> session.readStatistics())
@@ -97,11 +116,22 @@ final class Tickers {
                                 : CompletableFuture.completedFuture(RETRY_DELAY_MS)))
                 .exceptionally(this::handleFailure)
                 .thenAccept(delayMs -> {
+                    isAttemptRunning = false;
                     isBackfilling = completeFromMs == 0 || !incompleteMarketIds.isEmpty();
                     if (isBackfilling) {
-                        session.scheduleTask(Math.clamp(delayMs, RETRY_DELAY_MS, MINUTE_MS), this::runBackfill);
+                        scheduleAttempt(gapCount == startGapCount ? delayMs : RETRY_DELAY_MS);
                     }
                 });
+    }
+
+    /** A gap within {@code delayMs} cancels this attempt, because {@link #startBackfill} starts another. */
+    private void scheduleAttempt(long delayMs) {
+        long expectedGapCount = gapCount;
+        session.scheduleTask(Math.clamp(delayMs, RETRY_DELAY_MS, MINUTE_MS), () -> {
+            if (gapCount == expectedGapCount) {
+                runBackfill();
+            }
+        });
     }
 
     /** Returns the delay of the next attempt, in milliseconds. */

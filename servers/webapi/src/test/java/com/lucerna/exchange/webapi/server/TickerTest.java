@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CandleRowEncoder;
@@ -18,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryReplyEncoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +86,70 @@ class TickerTest {
         publishFill(1, fixture.nowMs, 3);
 
         assertThat(waitForVolume(3).get("volume").asInt()).isEqualTo(3);
+    }
+
+    @Test
+    void startsAfterEachGapOfTheFeedIfTheExchangeHasNoArchive() throws IOException {
+        var _ = refuseHistory(HistoryRefusalReason.NO_ARCHIVE);
+        publishFill(1, hourAgoMs, 1);
+        reportGap(fixture.nowMs);
+        // The gap may include earlier trades of this fill's minute.
+        publishFill(2, hourAgoMs + MINUTE_MS, 2);
+        publishFill(3, hourAgoMs + 2 * MINUTE_MS, 4);
+        assertThat(waitForVolume(4).get("volume").asInt()).isEqualTo(4);
+
+        fixture.runOnShard(() -> fixture.shard.reportGap(FeedKind.FILLS));
+        publishFill(4, minuteAgoMs - 1, 8);
+        publishFill(5, minuteAgoMs, 16);
+        JsonNode ticker = waitForVolume(16);
+        assertThat(ticker.get("volume").asInt()).isEqualTo(16);
+        assertThat(ticker.get("openTime").asLong()).isEqualTo(minuteAgoMs);
+    }
+
+    @Test
+    void repeatsTheBackfillAfterAGapBetweenTwoAttempts() throws Exception {
+        var pendingMarkets = new CountDownLatch(2);
+        serveCandles(List.of(), pendingMarkets::countDown);
+        // The last candle is not final at this log time, so the next attempt is due in 60 s.
+        reportGap(minuteAgoMs);
+        pendingMarkets.await();
+
+        reportGap(fixture.nowMs);
+        assertThat(waitForVolume(0).get("volume").asInt()).isEqualTo(110);
+    }
+
+    @Test
+    void repeatsTheBackfillAfterAGapDuringAnAttempt() throws Exception {
+        var firstRead = new CompletableFuture<Boolean>();
+        serveCandles(List.of(), () -> {
+            if (firstRead.complete(true)) {
+                fixture.reads.deferReads(HistoryQueryDecoder.TEMPLATE_ID);
+            }
+        });
+        reportGap(minuteAgoMs);
+        firstRead.get();
+
+        CompletableFuture<Boolean> secondAttempt = setLogTime(fixture.nowMs);
+        fixture.runOnShard(() -> fixture.shard.reportGap(FeedKind.FILLS));
+        fixture.runOnShard(fixture.reads::resumeReads);
+        secondAttempt.join();
+        assertThat(waitForVolume(0).get("volume").asInt()).isEqualTo(110);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fifth-sdk-05", message = "the volume during a replay")
+    void servesNoPartialVolumeWhileTheFeedReplaysFills() throws IOException {
+        serveCandles(List.of());
+        var _ = setLogTime(fixture.nowMs);
+        // The feed has started without a gap, and has replayed the first of the two trades.
+        publishFill(1, hourAgoMs, 100);
+
+        // Several reads, because a timeout on a slow machine is a refusal too.
+        for (int i = 0; i < 10; i++) {
+            assertThat(readTicker().body().path("volume").asInt(-1))
+                    .as("the volume during a replay, or -1 for a refusal")
+                    .isIn(-1, 110);
+        }
     }
 
     @Test
@@ -162,7 +228,13 @@ class TickerTest {
     }
 
     private void serveCandles(List<HistoryPage.Gap> gaps) {
+        serveCandles(gaps, () -> {});
+    }
+
+    /** Runs {@code readListener} on the shard's thread before each reply. */
+    private void serveCandles(List<HistoryPage.Gap> gaps, Runnable readListener) {
         fixture.reads.handlersByTemplateId.put(HistoryQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
+            readListener.run();
             var rows = new MessageListWriter();
             appendCandle(rows, hourAgoMs, 100);
             appendCandle(rows, minuteAgoMs, 10);
