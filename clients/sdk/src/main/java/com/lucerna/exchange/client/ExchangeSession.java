@@ -189,6 +189,11 @@ public final class ExchangeSession {
         return selectSession(feed).subscriptions.findNextSequence(feed, marketId);
     }
 
+    /** Returns the sequence number of the last event that the {@code ACCOUNT} subscription delivered, or -1 without one. */
+    public long getLastAccountSequence() {
+        return subscriptions.getLastSequence(FeedKind.ACCOUNT, 0);
+    }
+
     private void openMarketData() {
         marketData = group.createSession(
                 options.withSlot(Limits.FIRST_MARKET_DATA_SLOT + options.slot()).withCancelOnDisconnect(false),
@@ -417,16 +422,25 @@ public final class ExchangeSession {
      */
     private void superviseSubscriptions(Link link, long nowMs) {
         long idleMs = group.getPreviousCycleMs() - Math.max(lastReceiveMs, lastDeliveryMs);
-        if (subscriptions.isEmpty() || isAwaitingReply() || idleMs <= options.responseTimeoutMs() / 2) {
+        if (!shouldProbeIdleLink() || idleMs <= options.responseTimeoutMs() / 2) {
             return;
         }
-        if (!isProbeSent) {
+        if (!isProbeSent && !isAwaitingReply()) {
             sendProbe(link);
-        } else if (group.getPreviousCycleMs() >= nextCutOffMs) {
+        } else if (isProbeSent && group.getPreviousCycleMs() >= nextCutOffMs) {
             nextCutOffMs = nowMs + CUT_OFF_INTERVAL_MS;
             connector.handleCutOff();
-            listener.onCutOff();
+            // The market data connection reports the stall of its own subscriptions.
+            if (!subscriptions.isEmpty()) {
+                listener.onCutOff();
+            }
         }
+    }
+
+    /** If only the market data connection left a frozen gateway, cancel-on-disconnect would fire for this one. */
+    private boolean shouldProbeIdleLink() {
+        return !subscriptions.isEmpty()
+                || (options.cancelOnDisconnect() && marketData != null && !marketData.subscriptions.isEmpty());
     }
 
     private void sendProbe(Link link) {

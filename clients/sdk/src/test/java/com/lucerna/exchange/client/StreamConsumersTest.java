@@ -67,6 +67,20 @@ final class StreamConsumersTest {
     }
 
     @Test
+    void startsALiveStreamWithoutAnArchiveWhenTheFeedIsAheadOfTheAccountReply() {
+        startStream(6);
+        answerSubscribe(7, SubscriptionStatus.ACTIVE);
+        deliverEvent(7);
+        deliverEvent(8);
+
+        StreamRecorder second = startStream(7);
+        deliverEvent(9);
+
+        assertThat(second.calls).containsExactly("event 9");
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    @Test
     void doesNotResumeAnUnsubscribedStreamWithALaterOne() {
         StreamRecorder first = startStream(6);
         answerSubscribe(7, SubscriptionStatus.ACTIVE);

@@ -221,6 +221,61 @@ final class SubscriptionTest {
         assertThat(fixture.network.links).containsExactly(link);
     }
 
+    @ParameterizedTest(name = "isRead={0}")
+    @ValueSource(booleans = {true, false})
+    void requestDoesNotRestartTheTimeoutOfAProbe(boolean isRead) {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        fixture.advanceTime(2_700);
+        if (isRead) {
+            session.read(Queries.encodeAccountQuery());
+        } else {
+            session.submit(new Commands().cancelOrder(1));
+        }
+        fixture.advanceTime(600);
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5", "cut off");
+        ScriptedLink nextLink = fixture.answerLogin(LoginStatus.ACCEPTED);
+        assertThat(link.isOpen()).isFalse();
+        assertThat(nextLink.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(isRead ? 1 : 0);
+        assertThat(session.getResentCount()).isEqualTo(isRead ? 0 : 1);
+        assertThat(fixture.disconnectReasons).isEmpty();
+    }
+
+    @Test
+    void marketSubscriberMovesItsOrderConnectionFromASilentGateway() {
+        subscribeToMarket();
+        fixture.advanceTime(3_300);
+        assertThat(fixture.notifications).containsExactly("accepted", "cut off");
+
+        for (int index = 2; index < fixture.network.links.size(); index++) {
+            fixture.answerLogin(fixture.network.links.get(index), LoginStatus.ACCEPTED);
+        }
+
+        assertThat(link.isOpen()).as("the first order link is open").isFalse();
+        assertThat(session.isConnected()).isTrue();
+        assertThat(session.getGatewayIndex()).isEqualTo(1);
+        assertThat(fixture.disconnectReasons).isEmpty();
+    }
+
+    @Test
+    void orderConnectionSendsNoProbeAfterTheLastMarketSubscription() {
+        subscribeToMarket();
+        session.unsubscribe(FeedKind.MARKET, 1);
+        fixture.advanceTime(3_300);
+
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    private void subscribeToMarket() {
+        session.subscribe(FeedKind.MARKET, 1, 0);
+        fixture.answerLogin(LoginStatus.ACCEPTED)
+                .deliver(
+                        new SubscriptionReplyEncoder(),
+                        reply -> reply.feed(FeedKind.MARKET).marketId(1).status(SubscriptionStatus.ACTIVE));
+        fixture.advanceTime(1);
+    }
+
     private CompletableFuture<Void> startSubscription() {
         return fixture.session.startSubscription(FeedKind.ACCOUNT, 0, TIMEOUT_MS);
     }

@@ -63,7 +63,9 @@ public final class AccountStream implements SessionListener {
 
     static AccountStream startStream(AsyncSession session, long lastSequence, long fromSequence, Listener listener) {
         ConfigChecks.checkRange("fromSequence", fromSequence, 0, lastSequence + 1);
-        var stream = new AccountStream(session, fromSequence == 0 ? lastSequence + 1 : fromSequence, listener);
+        // A shared feed may have delivered events after lastSequence while the account was read.
+        long liveSequence = Math.max(lastSequence, session.getSession().getLastAccountSequence()) + 1;
+        var stream = new AccountStream(session, fromSequence == 0 ? liveSequence : fromSequence, listener);
         session.addAccountListener(stream, stream::subscribeToFeed);
         return stream;
     }

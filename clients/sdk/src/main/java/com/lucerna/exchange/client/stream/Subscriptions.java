@@ -146,6 +146,12 @@ public final class Subscriptions {
         return subscription == null ? OptionalLong.empty() : OptionalLong.of(subscription.nextSequence);
     }
 
+    /** Returns the sequence number of the subscription's last delivered event, or -1 without one. */
+    public long getLastSequence(FeedKind feed, int marketId) {
+        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        return subscription == null ? -1 : subscription.lastSequence;
+    }
+
     /** Returns a future of whether the gateway has started the subscription. */
     public CompletableFuture<Boolean> getStart(FeedKind feed, int marketId) {
         Subscription subscription = subscriptions.get(computeKey(feed, marketId));
