@@ -11,6 +11,6 @@ The archive returned empty, and started at the latest checkpoint, as a new one d
 
 **Wrong guess.** That the operators had not yet pruned past the archive's position.
 
-**Fix.** The test also waits for a positive `archivedPosition` before the kill. Its assertions and timeouts are unchanged.
+**Fix.** The test also waits for a positive `archivedPosition` before the kill and, on the advice of an independent model reviewer, for the pruning after it. Its assertions and timeouts are unchanged.
 
 **Test.** `ArchiveHoleTest.logAndHistoryResumeBeforeTheLatestCheckpoint`.

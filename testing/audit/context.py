@@ -22,6 +22,9 @@ class StuckError(Exception):
     """A liveness violation has been reported, and the run cannot continue."""
 
 
+_MAX_LOST_LOGIN_COUNT = 3
+
+
 @dataclass
 class Context:
     deployment: Deployment
@@ -74,11 +77,16 @@ class Context:
     ) -> AsyncIterator[Connection]:
         """Logs in, again while the cluster is unavailable."""
         secret = self.deployment.derive_api_secret(key_id)
+        lost_login_count = 0
         while True:
             with contextlib.closing(await self.open_connection(gateway_index)) as connection:
                 try:
                     status = (await connection.log_in(key_id, secret, slot, cancel_on_disconnect)).status
-                except SessionLostError:
+                except SessionLostError as error:
+                    lost_login_count += 1
+                    if lost_login_count > _MAX_LOST_LOGIN_COUNT:
+                        raise
+                    self.history.log_event(f"  {error}")
                     status = LoginStatus.UNAVAILABLE
                 if status == LoginStatus.ACCEPTED:
                     yield connection

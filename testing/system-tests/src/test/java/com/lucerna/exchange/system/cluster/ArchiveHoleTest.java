@@ -37,10 +37,14 @@ final class ArchiveHoleTest extends RunbookFixture {
                 status -> status.path("indexedPosition").asLong() > 0
                         && status.path("archivedPosition").asLong() > 0);
         cluster.killNode(RETURNING_ARCHIVE);
-        long stopEpoch =
-                waitForStatus(cluster.waitForLeader(), _ -> true).path("epoch").asLong();
+        JsonNode stopStatus = waitForStatus(cluster.waitForLeader(), _ -> true);
+        long stopEpoch = stopStatus.path("epoch").asLong();
         waitForCheckpoint(stopEpoch + 4);
         Node survivor = cluster.waitForLeader();
+        waitForStatus(
+                survivor,
+                status -> status.at("/log/baseIndex").asLong()
+                        > stopStatus.at("/log/lastIndex").asLong());
         long checkpointPosition =
                 registry.findLatestCheckpoint().orElseThrow().checkpoint().inputPosition();
         waitForStatus(survivor, status -> status.path("verifiedPosition").asLong() > checkpointPosition);
