@@ -6,7 +6,10 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | Id | State | Bug |
 | --- | --- | --- |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
+| [fifth-sdk-05](bugs/fifth-sdk-05-partial-ticker-during-replay.md) | open | A restarted gateway serves a partial ticker while fills are replayed |
 | [fifth-servers-01](bugs/fifth-servers-01-accept-loss-exceeds-mirror-body.md) | open | A very large loss cannot be accepted with a separate mirror |
+| [fifth-time-02](bugs/fifth-time-02-expired-deferral-deadline.md) | open | A stop with an expired deferral deadline does not wait |
+| [fifth-time-03](bugs/fifth-time-03-restart-beyond-a-fast-clock.md) | open | A restart with a clock beyond a fast one moves the median at once |
 | [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
 | [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
@@ -80,7 +83,14 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-record-01](bugs/fifth-record-01-restart-adopts-slow-peer.md) | fixed | A restarting operator adopts the former time of one slow peer |
 | [fifth-record-02](bugs/fifth-record-02-corrected-clock-ignored.md) | fixed | The leader keeps a restarted peer's former wrong time without limit |
 | [fifth-record-03](bugs/fifth-record-03-inexact-correction-confirms-step.md) | fixed | An inexact correction of a wrong clock fires dead-man switches early |
+| [fifth-sdk-01](bugs/fifth-sdk-01-ticker-spans-gap-without-archive.md) | fixed | Without an archive, the ticker spans a gap of the feed |
+| [fifth-sdk-02](bugs/fifth-sdk-02-book-watcher-keeps-frozen-gateway.md) | fixed | The order connection of a book watcher stays on a frozen gateway |
+| [fifth-sdk-03](bugs/fifth-sdk-03-request-restarts-probe-timeout.md) | fixed | A read or an order restarts the timeout of an unanswered probe |
+| [fifth-sdk-04](bugs/fifth-sdk-04-second-gap-waits-for-backfill-timer.md) | fixed | A second gap waits for the timer of the ticker's backfill |
+| [fifth-sdk-07](bugs/fifth-sdk-07-second-live-watcher-needs-archive.md) | fixed | `watchAccount(0, ...)` on a subscribed session needs an archive |
 | [fifth-servers-02](bugs/fifth-servers-02-receipt-names-wrong-funding.md) | fixed | A funding from 0.1.0 is deposited twice after an accepted loss |
+| [fifth-time-01](bugs/fifth-time-01-remainder-counts-twice.md) | fixed | The remainder of a corrected step counts twice |
+| [fifth-time-04](bugs/fifth-time-04-changing-step-is-confirmed.md) | fixed | A step that grows, overshoots or shrinks in small parts is confirmed |
 | [flaky-archive-hole-test](bugs/flaky-archive-hole-test.md) | fixed | `ArchiveHoleTest` sometimes finds no hole |
 | [found-clients-01](bugs/found-clients-01-pause-expires-later-commands.md) | fixed | After a pause of the client, later commands expire for seconds |
 | [found-clients-02](bugs/found-clients-02-watch-account-disturbs-a-subscription.md) | fixed | `watchAccount` makes a running subscription skip or repeat events |

@@ -157,6 +157,30 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void partialFillIsDeferredAgainIfTheMarkRecoveredAfterARetryInAStaleMarket() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTimeWithoutOutage(11_000);
+        reportPrice(2, 100);
+        reportPrice(1, 100);
+        reportFirstMarketAfterOutage();
+        reportPrice(2, 100);
+
+        assertStopFilled();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fifth-time-02", message = "lots after the second outage")
+    void partialFillIsDeferredAgainAfterAnOutageDuringItsDeferral() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        reportFirstMarketAfterOutage();
+        reportPrice(2, 100);
+
+        assertThat(getPositionLots(A)).as("lots after the second outage").isZero();
+    }
+
+    @Test
     @ExpectedFailure(bug = "lead-stop-cancelled", message = "reasons of the cancels")
     void remainderOfAPartlyFilledStopSurvivesALastingStaleMarket() {
         placeOrder(B, Side.BUY, 90, 98.5);

@@ -79,6 +79,64 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
         assertThat(takeCancelReasons()).isEmpty();
     }
 
+    /** Each of {@code errorsS} is the next error of the clocks in seconds. */
+    @ParameterizedTest(name = "errorsS={0}")
+    @ValueSource(strings = {"1 3600", "500 400 300", "500 700", "3600 -3600", "3600 1"})
+    void deadManSwitchKeepsItsDeadlineThroughAStepThatChanges(String errorsS) {
+        placeGuardedBid(1);
+        for (String errorS : errorsS.split(" ", -1)) {
+            long errorMs = 1_000 * Long.parseLong(errorS);
+            driver.setClockOffsets(Math.min(0, errorMs), Math.max(0, errorMs));
+            driver.executeInputs();
+        }
+        undoStep();
+
+        assertDeadManSwitchFiresAfter(10_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400000, true", "400000, false", "7200000, true", "7200000, false"})
+    void deadManSwitchArmedDuringAStepIgnoresItsNewSize(long nextStepMs, boolean isUndone) {
+        startStep(HOUR_MS);
+        placeGuardedBid(1);
+        startStep(nextStepMs);
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(isUndone ? 0 : nextStepMs);
+
+        assertDeadManSwitchFiresAfter(10_000);
+    }
+
+    @Test
+    void disconnectDuringAStepIgnoresItsNewSize() {
+        startStep(HOUR_MS);
+        placeBidAndDisconnect();
+        startStep(400_000);
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(400_000);
+        driver.advanceTime(749);
+        assertThat(takeCancelReasons()).isEmpty();
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+    }
+
+    @Test
+    void stepThatGrowsAndIsConfirmedFiresTheDeadManSwitch() {
+        placeGuardedBid(1);
+        startStep(HOUR_MS);
+        startStep(2 * HOUR_MS);
+        assertThat(sellAtOnce(1)).isZero();
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(2 * HOUR_MS);
+        assertThat(takeCancelReasons()).contains(OrderReason.DEAD_MAN_SWITCH);
+    }
+
+    private void assertDeadManSwitchFiresAfter(long durationMs) {
+        driver.advanceTimeWithoutOutage(durationMs - 1);
+        assertThat(takeCancelReasons()).isEmpty();
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DEAD_MAN_SWITCH);
+    }
+
     @Test
     void deadManSwitchFiresOnTimeWhileTheStepLasts() {
         placeGuardedBid(1);

@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import java.util.Objects;
+import org.agrona.collections.LongArrayList;
 
 /**
  * A forward step of the clocks that is either an error or a suspension of the machines. Steady time includes it at once.
@@ -65,15 +66,15 @@ public final class UnconfirmedStep {
             }
             return false;
         }
-        if (Math.abs(widthMs - stepMs) <= stepMs / CHANGE_DIVISOR) {
+        long fallMs = previousLatestMs - latestMs;
+        long riseMs = earliestMs - RuleClocks.getEarliestMs(global);
+        boolean hasFallen = fallMs > stepMs / CHANGE_DIVISOR;
+        if (!hasFallen && Math.abs(widthMs - stepMs) <= stepMs / CHANGE_DIVISOR) {
             return false;
         }
-        boolean isUndone = widthMs < stepMs && previousLatestMs - latestMs > stepMs / CHANGE_DIVISOR;
-        endStep(isUndone);
-        if (isUndone && widthMs > 0 && earliestMs >= RuleClocks.getEarliestMs(global)) {
-            // What an inexact correction leaves is a step of its own.
-            startStep(widthMs);
-        }
+        // A step that only changes its size is undone, and one of the new size replaces it.
+        boolean isUndone = hasFallen || (riseMs >= 0 && (widthMs > stepMs || fallMs > riseMs));
+        endStep(isUndone, isUndone && riseMs >= 0 ? widthMs : 0);
         return isUndone;
     }
 
@@ -84,10 +85,18 @@ public final class UnconfirmedStep {
 
     /** Unless the step was undone, it counts as time that has passed. The global record must be writable. */
     void endStep(boolean isUndone) {
+        endStep(isUndone, 0);
+    }
+
+    /** Also starts a step of {@code nextStepMs} unless that is 0. It does not count toward the timers that were armed during this one. */
+    private void endStep(boolean isUndone, long nextStepMs) {
         for (long session : state.timers.listArmedSessions()) {
             int origin = SessionRecord.STEP_STATE.get(session);
             if (origin == POSTPONED_BY_STEP && !isUndone) {
                 state.timers.disarmDisconnectTimer(session);
+            } else if (origin == ARMED_DURING_STEP && nextStepMs != 0) {
+                state.timers.postponeDisconnectTimer(session, nextStepMs);
+                SessionRecord.STEP_STATE.set(session, ARMED_DURING_STEP);
             } else {
                 // This also clears the step state.
                 state.timers.postponeDisconnectTimer(
@@ -96,22 +105,30 @@ public final class UnconfirmedStep {
         }
         if (isUndone) {
             state.timers.shiftDeadManDeadlines(getStepMs(global), position -> getOrigin(position) == ARMED_BEFORE_STEP);
+            state.timers.shiftDeadManDeadlines(nextStepMs, position -> getOrigin(position) == ARMED_DURING_STEP);
             for (Market market : state.markets.getListedMarkets()) {
                 market.getBook(Sides.BUY).getLiveOrders().discardEntries();
                 market.getBook(Sides.SELL).getLiveOrders().discardEntries();
             }
         }
+        var armedPositions = new LongArrayList();
         while (!positions.isEmpty()) {
             long position = state.accounts.getPositionAt(positions.getFirstValue());
             positions.removeEntry(positions.getFirstMajor(), positions.getFirstMinor());
             if (!isUndone) {
                 fireSuspendedTimer(position);
+            } else if (getOrigin(position) == ARMED_DURING_STEP && nextStepMs != 0) {
+                armedPositions.addLong(position);
             }
             state.accounts.positions.prepareWrite(position);
             PositionRecord.STEP_STATE.set(position, 0);
         }
         GlobalRecord.STEP_MS.set(global, 0);
         GlobalRecord.STEP_ORDER_ID.set(global, 0);
+        if (nextStepMs != 0) {
+            startStep(nextStepMs);
+            armedPositions.forEachLong(this::recordArming);
+        }
     }
 
     private void fireSuspendedTimer(long position) {

@@ -2,8 +2,10 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +63,21 @@ class LogClockRestartTest {
         assertThat(leader.advanceLogTimeMs(getTrueTimeMs() - 3_000)).isEqualTo(getTrueTimeMs());
         assertThat(leader.getLatestOffsetMs()).isEqualTo(700);
         assertThat(leader.getClusterTimeMs()).isEqualTo(getTrueTimeMs());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "fifth-time-03", message = "the median's error")
+    void slowRestartWithAClockBeyondAFastOneMovesNoMedian() {
+        startClusterWithOneWrongClock(500_000);
+        clocks.remove(2);
+        exchangeStatuses(3_000);
+        errorsMs[2] = 36_000_000;
+        startOperator(2);
+        exchangeStatuses(500);
+
+        assertThat(clocks.get(0).getClusterTimeMs() - getTrueTimeMs())
+                .as("the median's error")
+                .isBetween(0L, 20L);
     }
 
     private void startClusterWithOneWrongClock(long errorMs) {

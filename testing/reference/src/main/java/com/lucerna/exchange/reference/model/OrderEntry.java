@@ -360,6 +360,9 @@ final class OrderEntry {
                 order.isDeferred = false;
                 if (!order.isTriggerReached()) {
                     order.deferralDeadlineMs = Long.MAX_VALUE;
+                } else if (!order.market.isLive(state.steadyMs)) {
+                    order.isDeferred = true;
+                    order.deferralRound = state.retryRound;
                 }
                 budget -= TRIGGER_COST + (isDue(order) ? STEP_COST * fireTrigger(order) : 0);
             }

@@ -29,13 +29,21 @@ final class UnconfirmedStep {
         long widthMs = latestMs - earliestMs;
         boolean canBegin = stepMs == 0 && state.earliestMs == state.latestMs;
         boolean isUndone = false;
-        if (stepMs > 0 && Math.abs(widthMs - stepMs) > stepMs / 4) {
-            isUndone = widthMs < stepMs && latestMs < state.latestMs - stepMs / 4;
+        Set<ExchangeState.TimerId> laterTimers = Set.copyOf(armedTimers);
+        if (stepMs > 0 && latestMs < state.latestMs - stepMs / 4) {
+            isUndone = true;
+            endStep(isUndone);
+        } else if (stepMs > 0 && Math.abs(widthMs - stepMs) > stepMs / 4) {
+            long riseMs = earliestMs - state.earliestMs;
+            isUndone = riseMs >= 0 && (widthMs > stepMs || riseMs < state.latestMs - latestMs);
             endStep(isUndone);
         }
-        if ((canBegin || isUndone) && earliestMs >= state.earliestMs) {
+        if ((canBegin || isUndone) && earliestMs >= state.earliestMs && widthMs > 0) {
             stepMs = widthMs;
             firstOrderId = state.lastOrderId + 1;
+            armedTimers.addAll(laterTimers);
+            state.timerDeadlinesMs.replaceAll(
+                    (id, deadlineMs) -> deadlineMs + (laterTimers.contains(id) ? widthMs : 0));
         }
         return isUndone;
     }

@@ -112,8 +112,12 @@ public final class Triggers {
             state.knownOrders.setDeferralDeadline(state.knownOrders.getCondition(order), 0);
             return 0;
         }
-        boolean isDue = market.isLive(state.getSteadyMs()) && !skipWithheldOrder(order);
-        return isDue ? fireOrder(order, market) : 0;
+        if (!market.isLive(state.getSteadyMs())) {
+            // Only a later retry can notice that the mark has recovered.
+            state.openOrders.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
+            return 0;
+        }
+        return skipWithheldOrder(order) ? 0 : fireOrder(order, market);
     }
 
     /** The first deferral sets the deadline, so a market that resumes at each slow report does not extend it. */
