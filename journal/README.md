@@ -83,6 +83,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-record-01](bugs/fifth-record-01-restart-adopts-slow-peer.md) | fixed | A restarting operator adopts the former time of one slow peer |
 | [fifth-record-02](bugs/fifth-record-02-corrected-clock-ignored.md) | fixed | The leader keeps a restarted peer's former wrong time without limit |
 | [fifth-record-03](bugs/fifth-record-03-inexact-correction-confirms-step.md) | fixed | An inexact correction of a wrong clock fires dead-man switches early |
+| [fifth-restore-01](bugs/fifth-restore-01-unreadable-entry-ends-fork-search.md) | fixed | An archive with a hole or a damaged block keeps entries of an abandoned history |
 | [fifth-sdk-01](bugs/fifth-sdk-01-ticker-spans-gap-without-archive.md) | fixed | Without an archive, the ticker spans a gap of the feed |
 | [fifth-sdk-02](bugs/fifth-sdk-02-book-watcher-keeps-frozen-gateway.md) | fixed | The order connection of a book watcher stays on a frozen gateway |
 | [fifth-sdk-03](bugs/fifth-sdk-03-request-restarts-probe-timeout.md) | fixed | A read or an order restarts the timeout of an unanswered probe |

@@ -55,6 +55,9 @@ final class EntryMerger {
 
     private boolean isPrefixCommon;
 
+    /** Whether the stream began at entries that the archive cannot read. If the next one differs, the fork may be anywhere before it. */
+    private boolean isStartUnreadable;
+
     /** The registry's last answer, and the highest position that it considered, or 0. */
     private long confirmedPosition;
 
@@ -98,6 +101,7 @@ final class EntryMerger {
 
     void startStream() {
         isPrefixCommon = conflictPosition == 1;
+        isStartUnreadable = false;
     }
 
     /**
@@ -190,10 +194,18 @@ final class EntryMerger {
             abandonEntries(position);
         } else if (position <= log.getLastPosition()) {
             LogEntry archived = cursor.readIntactEntry(position);
+            if (archived == null && !isPrefixCommon) {
+                isStartUnreadable = true;
+                return true;
+            }
             if (archived == null || isSameEntry(archived, entry)) {
                 isPrefixCommon = true;
                 conflictPosition = position >= conflictPosition ? 0 : conflictPosition;
                 return true;
+            }
+            if (!isPrefixCommon && isStartUnreadable) {
+                unconfirmedPosition = position - 1;
+                return false;
             }
             if (!isPrefixCommon) {
                 searchDistance = conflictPosition == 0 ? 1 : 2 * searchDistance;

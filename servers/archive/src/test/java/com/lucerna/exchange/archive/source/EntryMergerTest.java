@@ -42,6 +42,24 @@ class EntryMergerTest {
         assertThat(Files.exists(directory.resolve("abandoned"))).isEqualTo(forkPosition <= 100);
     }
 
+    /** The archive lacks positions 51 to 70, and the search for the fork probes one of them. */
+    @ParameterizedTest(name = "forkPosition={0}")
+    @ValueSource(ints = {40, 60, 71, 80})
+    void takesNoMissingEntryForACommonOne(int forkPosition) throws IOException {
+        isRestored = true;
+        checkpointPositions = List.of(30L);
+        try (var writer = new LogWriter(new ArchivedLog(directory), 600, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, 50);
+            TestEntries.appendEntries(writer, 71, 100);
+        }
+
+        List<Long> numbers = followCluster(forkPosition, 0);
+
+        assertThat(numbers.subList(0, Math.min(50, forkPosition - 1))).containsOnly(1L);
+        assertThat(numbers.subList(70, Math.max(70, forkPosition - 1))).allMatch(number -> number == 1);
+        assertThat(numbers.subList(forkPosition - 1, 120)).containsOnly(2L);
+    }
+
     /** The snapshot at position 105 was stored before a crash lost the entries after position 100. */
     @ParameterizedTest(name = "forkPosition={0} prunedPosition={1}")
     @CsvSource({"40, 0, 39", "41, 0, 40", "35, 50, 30", "35, 110, 30", "101, 0, 100"})
