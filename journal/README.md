@@ -77,6 +77,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-clients-04](bugs/fifth-clients-04-first-book-callback-unguarded.md) | fixed | `watchBook` throws its callback's exception, and keeps the callback |
 | [fifth-clients-05](bugs/fifth-clients-05-submit-in-callback-deadlocks.md) | fixed | `ExchangeClient.submit` in a callback deadlocks the client |
 | [fifth-clients-06](bugs/fifth-clients-06-amend-ignores-parameters.md) | fixed | An amend ignores `postOnly`, `reduceOnly`, `timeInForce` and `triggerPrice` |
+| [fifth-last-01](bugs/fifth-last-01-suspension-skips-timer.md) | fixed | A suspension does not fire a timer that was armed during an earlier step |
 | [fifth-ops-01](bugs/fifth-ops-01-archive-keeps-abandoned-snapshots.md) | fixed | An archive keeps the snapshots of a replaced history |
 | [fifth-ops-02](bugs/fifth-ops-02-restore-misses-revocation-in-archive.md) | fixed | A restore misses a revocation that the archive on its host holds |
 | [fifth-ops-03](bugs/fifth-ops-03-bundle-revives-retired-secret.md) | fixed | An outdated bundle revives a master secret that release 4cf8e2c retired |

@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** The remainder began a new step, in which every timer counted as armed before it.
 
-**Fix.** A timer that was armed during the replaced step moves by the new one, and counts as armed during it.
+**Fix.** A timer that was armed during the replaced step moves by the new one if that is smaller, and counts as armed during it.
 
 **Tests.** `UnconfirmedStepScenarioTest.deadManSwitchArmedDuringAStepIgnoresItsNewSize` and `disconnectDuringAStepIgnoresItsNewSize`.

@@ -95,7 +95,7 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"400000, true", "400000, false", "7200000, true", "7200000, false"})
+    @CsvSource({"400000, true", "400000, false", "7200000, true"})
     void deadManSwitchArmedDuringAStepIgnoresItsNewSize(long nextStepMs, boolean isUndone) {
         startStep(HOUR_MS);
         placeGuardedBid(1);
@@ -117,6 +117,18 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
         assertThat(takeCancelReasons()).isEmpty();
         driver.advanceTime(1);
         assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {700, HOUR_MS})
+    void suspensionDuringAStepFiresASwitchThatWasArmedInThatStep(long stepMs) {
+        startStep(stepMs);
+        placeGuardedBid(1);
+        startStep(stepMs + HOUR_MS);
+        assertThat(sellAtOnce(1)).isZero();
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(stepMs + HOUR_MS);
+        assertThat(takeCancelReasons()).contains(OrderReason.DEAD_MAN_SWITCH);
     }
 
     @Test

@@ -88,14 +88,16 @@ public final class UnconfirmedStep {
         endStep(isUndone, 0);
     }
 
-    /** Also starts a step of {@code nextStepMs} unless that is 0. It does not count toward the timers that were armed during this one. */
+    /** Also starts a step of {@code nextStepMs} unless that is 0. A smaller one does not count toward the timers that were armed during this one. */
     private void endStep(boolean isUndone, long nextStepMs) {
+        // A larger step can be a suspension that followed the arming.
+        long remainderMs = nextStepMs < getStepMs(global) ? nextStepMs : 0;
         for (long session : state.timers.listArmedSessions()) {
             int origin = SessionRecord.STEP_STATE.get(session);
             if (origin == POSTPONED_BY_STEP && !isUndone) {
                 state.timers.disarmDisconnectTimer(session);
-            } else if (origin == ARMED_DURING_STEP && nextStepMs != 0) {
-                state.timers.postponeDisconnectTimer(session, nextStepMs);
+            } else if (origin == ARMED_DURING_STEP && remainderMs != 0) {
+                state.timers.postponeDisconnectTimer(session, remainderMs);
                 SessionRecord.STEP_STATE.set(session, ARMED_DURING_STEP);
             } else {
                 // This also clears the step state.
@@ -105,7 +107,7 @@ public final class UnconfirmedStep {
         }
         if (isUndone) {
             state.timers.shiftDeadManDeadlines(getStepMs(global), position -> getOrigin(position) == ARMED_BEFORE_STEP);
-            state.timers.shiftDeadManDeadlines(nextStepMs, position -> getOrigin(position) == ARMED_DURING_STEP);
+            state.timers.shiftDeadManDeadlines(remainderMs, position -> getOrigin(position) == ARMED_DURING_STEP);
             for (Market market : state.markets.getListedMarkets()) {
                 market.getBook(Sides.BUY).getLiveOrders().discardEntries();
                 market.getBook(Sides.SELL).getLiveOrders().discardEntries();
@@ -117,7 +119,7 @@ public final class UnconfirmedStep {
             positions.removeEntry(positions.getFirstMajor(), positions.getFirstMinor());
             if (!isUndone) {
                 fireSuspendedTimer(position);
-            } else if (getOrigin(position) == ARMED_DURING_STEP && nextStepMs != 0) {
+            } else if (getOrigin(position) == ARMED_DURING_STEP && remainderMs != 0) {
                 armedPositions.addLong(position);
             }
             state.accounts.positions.prepareWrite(position);

@@ -29,7 +29,7 @@ final class UnconfirmedStep {
         long widthMs = latestMs - earliestMs;
         boolean canBegin = stepMs == 0 && state.earliestMs == state.latestMs;
         boolean isUndone = false;
-        Set<ExchangeState.TimerId> laterTimers = Set.copyOf(armedTimers);
+        Set<ExchangeState.TimerId> laterTimers = widthMs < stepMs ? Set.copyOf(armedTimers) : Set.of();
         if (stepMs > 0 && latestMs < state.latestMs - stepMs / 4) {
             isUndone = true;
             endStep(isUndone);
