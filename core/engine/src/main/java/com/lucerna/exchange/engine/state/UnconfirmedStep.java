@@ -3,8 +3,9 @@ package com.lucerna.exchange.engine.state;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import org.agrona.collections.LongArrayList;
 
 /**
  * A forward step of the clocks that is either an error or a suspension of the machines. Steady time includes it at once.
@@ -113,14 +114,14 @@ public final class UnconfirmedStep {
                 market.getBook(Sides.SELL).getLiveOrders().discardEntries();
             }
         }
-        var armedPositions = new LongArrayList();
+        List<Long> armedPositions = new ArrayList<>();
         while (!positions.isEmpty()) {
             long position = state.accounts.getPositionAt(positions.getFirstValue());
             positions.removeEntry(positions.getFirstMajor(), positions.getFirstMinor());
             if (!isUndone) {
                 fireSuspendedTimer(position);
             } else if (getOrigin(position) == ARMED_DURING_STEP && remainderMs != 0) {
-                armedPositions.addLong(position);
+                armedPositions.add(position);
             }
             state.accounts.positions.prepareWrite(position);
             PositionRecord.STEP_STATE.set(position, 0);
@@ -129,7 +130,7 @@ public final class UnconfirmedStep {
         GlobalRecord.STEP_ORDER_ID.set(global, 0);
         if (nextStepMs != 0) {
             startStep(nextStepMs);
-            armedPositions.forEachLong(this::recordArming);
+            armedPositions.forEach(this::recordArming);
         }
     }
 
