@@ -14,10 +14,10 @@
     <module>libraries/transport</module>
     <module>libraries/affinity</module>
     <module>libraries/telemetry</module>
+    <module>libraries/checkpoint</module>
     <module>libraries/settlement</module>
     <module>core/engine</module>
     <module>core/consensus</module>
-    <module>core/checkpoint</module>
     <module>core/storage</module>
     <module>servers/registry</module>
     <module>servers/operator</module>

@@ -24,10 +24,11 @@ final class ModuleDependencyTest {
             "transport",
             "affinity",
             "telemetry",
-            "engine",
-            "consensus",
             "checkpoint",
             "settlement",
+            // The modules of core/ follow every library.
+            "engine",
+            "consensus",
             "storage",
             "client",
             "registry",
