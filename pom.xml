@@ -26,7 +26,7 @@
     <module>servers/webapi</module>
     <module>servers/console</module>
     <module>clients/sdk</module>
-    <module>clients/launcher</module>
+    <module>tools/launcher</module>
     <module>clients/cli</module>
     <module>clients/examples/market-maker</module>
     <module>testing/support</module>
