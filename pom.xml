@@ -19,6 +19,7 @@
     <module>core/engine</module>
     <module>core/consensus</module>
     <module>core/storage</module>
+    <module>core/replication</module>
     <module>servers/registry</module>
     <module>servers/operator</module>
     <module>servers/archive</module>

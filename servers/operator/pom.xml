@@ -13,6 +13,7 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-checkpoint</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-settlement</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-storage</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-replication</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-transport</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-registry</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-test-support</artifactId></dependency>

@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.leadership.FitnessMonitor;
-import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.util.concurrent.TimeUnit;

@@ -2,9 +2,9 @@ package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.RecoveryState;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
-import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -3,9 +3,9 @@ package com.lucerna.exchange.operator;
 import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.HandoffPhase;
 
 /** Derives the role and the admission that this operator reports to the gateways. */
 final class StatusPublisher {

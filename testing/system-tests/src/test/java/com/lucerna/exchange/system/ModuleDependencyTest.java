@@ -30,6 +30,7 @@ final class ModuleDependencyTest {
             "engine",
             "consensus",
             "storage",
+            "replication",
             "client",
             "registry",
             "operator",

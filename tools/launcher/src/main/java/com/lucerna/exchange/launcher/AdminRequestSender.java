@@ -1,7 +1,7 @@
 package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;

@@ -5,7 +5,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.loadgen.result.Metric;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.operator.OperatorReport;
-import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

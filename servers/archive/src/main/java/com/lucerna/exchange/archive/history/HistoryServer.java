@@ -1,12 +1,12 @@
 package com.lucerna.exchange.archive.history;
 
 import com.lucerna.exchange.archive.index.IndexStore;
-import com.lucerna.exchange.operator.link.FrameListener;
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ArchiveQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyEncoder;
+import com.lucerna.exchange.replication.link.FrameListener;
+import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.Network;

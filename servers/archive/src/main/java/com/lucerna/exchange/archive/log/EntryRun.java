@@ -1,6 +1,6 @@
 package com.lucerna.exchange.archive.log;
 
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.archive.log;
 
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.agrona.CloseHelper;

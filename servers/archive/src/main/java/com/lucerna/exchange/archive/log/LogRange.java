@@ -1,6 +1,6 @@
 package com.lucerna.exchange.archive.log;
 
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 
 /** Consecutive input positions, with the log times of the first and the last. */
 public record LogRange(long firstPosition, long firstTimeMs, long lastPosition, long lastTimeMs) {

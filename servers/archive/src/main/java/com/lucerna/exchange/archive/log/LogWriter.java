@@ -1,7 +1,7 @@
 package com.lucerna.exchange.archive.log;
 
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

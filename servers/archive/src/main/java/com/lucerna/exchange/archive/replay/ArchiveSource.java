@@ -13,7 +13,7 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.handoff.CompleteArchives;
 import com.lucerna.exchange.operator.replay.ReplaySource;
-import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.nio.file.Path;
 import java.security.Provider;
 import java.util.List;

@@ -7,7 +7,7 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.replay.ReplaySource;
-import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package com.lucerna.exchange.archive.snapshot;
 
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

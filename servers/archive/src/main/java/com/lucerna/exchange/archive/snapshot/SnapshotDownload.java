@@ -2,10 +2,10 @@ package com.lucerna.exchange.archive.snapshot;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.ClusterMember;
-import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
-import com.lucerna.exchange.operator.snapshot.store.Pacer;
+import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.replication.snapshot.Pacer;
+import com.lucerna.exchange.replication.snapshot.SnapshotFrame;
+import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;

@@ -6,7 +6,7 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.TomlFiles;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.Registry;
 import java.nio.file.Files;
 import java.nio.file.Path;

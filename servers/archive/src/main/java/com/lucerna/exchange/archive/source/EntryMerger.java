@@ -3,7 +3,7 @@ package com.lucerna.exchange.archive.source;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogCursor;
 import com.lucerna.exchange.archive.log.LogWriter;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;

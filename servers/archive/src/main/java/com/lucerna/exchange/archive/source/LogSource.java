@@ -2,14 +2,14 @@ package com.lucerna.exchange.archive.source;
 
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.operator.link.FrameWriter;
-import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ArchiveReportEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.link.OperatorLink;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
 import java.util.concurrent.TimeUnit;

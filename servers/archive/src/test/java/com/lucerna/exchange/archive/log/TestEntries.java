@@ -2,8 +2,8 @@ package com.lucerna.exchange.archive.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

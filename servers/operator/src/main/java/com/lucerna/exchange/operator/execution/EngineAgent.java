@@ -1,10 +1,10 @@
 package com.lucerna.exchange.operator.execution;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.operator.state.BacklogPrefetcher;
-import com.lucerna.exchange.operator.state.LogEntry;
-import com.lucerna.exchange.operator.state.StateMachine;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.replication.state.BacklogPrefetcher;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.StateMachine;
 import com.lucerna.exchange.telemetry.Counter;
 import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Histogram;

@@ -2,8 +2,8 @@ package com.lucerna.exchange.operator.feed;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.sbe.ClusterLoadEncoder;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 

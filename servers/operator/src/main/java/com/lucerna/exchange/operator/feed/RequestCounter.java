@@ -1,11 +1,11 @@
 package com.lucerna.exchange.operator.feed;
 
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.nio.ByteOrder;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator.feed;
 
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.Messages;
@@ -10,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;

@@ -8,7 +8,7 @@ import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.sequencer.StateMemory;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.handoff;
 
-import com.lucerna.exchange.operator.state.OutputChain;
 import com.lucerna.exchange.protocol.sbe.CandidateReportDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.replication.state.OutputChain;
 
 /** The latest report of one operator of a later generation; link.xml describes the fields. */
 final class CandidateProgress {

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.operator.leadership.GatewayReach;
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
@@ -9,11 +8,12 @@ import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.HandoffPhase;
-import com.lucerna.exchange.operator.state.HandoffPlan;
-import com.lucerna.exchange.operator.state.OutputChain;
 import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.HandoffPlan;
+import com.lucerna.exchange.replication.state.OutputChain;
 import java.util.concurrent.TimeUnit;
 
 /** Decides what a green operator tells blue, and when. */

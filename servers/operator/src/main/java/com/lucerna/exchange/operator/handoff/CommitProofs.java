@@ -6,9 +6,9 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofEncoder;
+import com.lucerna.exchange.replication.state.ClusterState;
 
 /** A blue operator's signature on the COMMIT that it would export, so that a gateway can carry it but not forge it. */
 final class CommitProofs {

@@ -1,19 +1,19 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.ClusterConfig;
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.sequencer.OrderPort;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.HandoffPhase;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofRequestEncoder;
 import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;

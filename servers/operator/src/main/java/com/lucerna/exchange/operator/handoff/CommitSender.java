@@ -2,14 +2,14 @@ package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.OrderPort;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.protocol.sbe.CommitProofEncoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.concurrent.TimeUnit;
 
 /**

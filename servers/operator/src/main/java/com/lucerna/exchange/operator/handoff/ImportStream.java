@@ -1,11 +1,11 @@
 package com.lucerna.exchange.operator.handoff;
 
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.transport.Link;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;

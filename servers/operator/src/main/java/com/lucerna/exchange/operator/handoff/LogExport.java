@@ -3,15 +3,15 @@ package com.lucerna.exchange.operator.handoff;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
-import com.lucerna.exchange.operator.link.DataFrameBuilder;
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
+import com.lucerna.exchange.replication.link.DataFrameBuilder;
+import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.transport.Link;
 
 /** One stream of verified entries to the leader of a candidate cluster, each with the output hash expected after it. */

@@ -2,12 +2,12 @@ package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
-import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.replication.link.OperatorLink;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
 import java.util.concurrent.TimeUnit;

@@ -4,9 +4,9 @@ import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.service.RegistryFeed;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.HandoffPhase;
-import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.HandoffPlan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

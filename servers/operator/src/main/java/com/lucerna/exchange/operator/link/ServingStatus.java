@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
 import java.util.concurrent.TimeUnit;
 
 /** The part of an {@code OperatorStatus} frame that changes rarely. Gateways are told of each change at once. */

@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.io.PrintWriter;
 import java.nio.file.Files;

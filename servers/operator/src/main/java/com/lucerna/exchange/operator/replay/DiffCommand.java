@@ -2,8 +2,8 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.io.PrintWriter;

@@ -2,9 +2,9 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.engine.StateRecord;
 import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
-import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
-import com.lucerna.exchange.operator.state.ClusterChunk;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.replication.state.ClusterChunk;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.consensus.EntryType;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import org.jspecify.annotations.Nullable;
 

@@ -2,9 +2,9 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.operator.feed.RequestCounter;
-import com.lucerna.exchange.operator.state.BacklogPrefetcher;
-import com.lucerna.exchange.operator.state.LogEntry;
-import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.replication.state.BacklogPrefetcher;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.replay;
 
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import java.nio.ByteOrder;

@@ -2,9 +2,9 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.operator.service.RestoredEpoch;
-import com.lucerna.exchange.operator.state.LogEntry;
-import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.StateMachine;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;

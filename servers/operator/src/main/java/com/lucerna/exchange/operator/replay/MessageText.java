@@ -1,13 +1,13 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.engine.StateRecord;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MessageDecoders;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -1,10 +1,10 @@
 package com.lucerna.exchange.operator.replica;
 
-import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.service.SnapshotService;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.replica;
 
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.LogEntry;
 
 /** Measures the submitted entries of the present epoch and of the one before it. */
 public final class EpochMeter {

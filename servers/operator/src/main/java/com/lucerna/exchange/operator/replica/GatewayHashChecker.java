@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.replica;
 
 import com.lucerna.exchange.consensus.RaftLog;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 
 /**
  * Compares this operator's outputs with the last results that a gateway released. It covers the time after the mark of the

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.replica;
 
-import com.lucerna.exchange.operator.state.LogEntry;
-import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.OutputChain;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;

@@ -2,12 +2,12 @@ package com.lucerna.exchange.operator.replica;
 
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
-import com.lucerna.exchange.operator.service.FrozenEpoch;
-import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.ClusterChunk;
-import com.lucerna.exchange.operator.state.LogEntry;
-import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
+import com.lucerna.exchange.replication.snapshot.LogAddress;
+import com.lucerna.exchange.replication.state.ClusterChunk;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.OutputChain;
 import org.jspecify.annotations.Nullable;
 
 /** Extends the output hash over the slots that the engine has executed, and keeps the recent hashes. */

@@ -5,13 +5,13 @@ import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
-import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
-import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.StateMachine;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.replica;
 
 import com.lucerna.exchange.operator.link.ServingStatus;
-import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package com.lucerna.exchange.operator.sequencer;
 
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayQueue;

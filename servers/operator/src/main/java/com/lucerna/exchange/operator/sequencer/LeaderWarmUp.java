@@ -1,11 +1,11 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.operator.link.Watermark;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.replication.link.Watermark;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 

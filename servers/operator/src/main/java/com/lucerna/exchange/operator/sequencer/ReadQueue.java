@@ -2,9 +2,9 @@ package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
-import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.transport.Link;
 import java.util.ArrayDeque;
 import org.agrona.ExpandableArrayBuffer;

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.operator.leadership.GatewayReach;
-import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.protocol.sbe.OutputsEncoder;
+import com.lucerna.exchange.replication.link.DataFrameBuilder;
 import com.lucerna.exchange.transport.Link;
 import org.jspecify.annotations.Nullable;
 

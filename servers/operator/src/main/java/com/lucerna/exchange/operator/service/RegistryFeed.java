@@ -1,6 +1,6 @@
 package com.lucerna.exchange.operator.service;
 
-import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.replication.state.HandoffPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

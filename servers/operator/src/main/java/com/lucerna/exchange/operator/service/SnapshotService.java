@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.service;
 
+import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

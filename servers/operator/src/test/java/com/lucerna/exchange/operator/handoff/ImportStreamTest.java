@@ -3,11 +3,11 @@ package com.lucerna.exchange.operator.handoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.fuzzing.Mutator;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.EntryKind;
-import com.lucerna.exchange.operator.state.HandoffPlan;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.HandoffPlan;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.nio.ByteOrder;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;

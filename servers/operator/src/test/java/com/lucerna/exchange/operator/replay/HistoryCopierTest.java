@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.consensus.DiskCondition;
-import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;

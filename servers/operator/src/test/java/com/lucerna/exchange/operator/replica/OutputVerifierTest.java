@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.replication.state.OutputChain;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.replication.state.EntryKind;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

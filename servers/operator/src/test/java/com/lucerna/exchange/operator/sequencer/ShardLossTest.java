@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
-import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
+import com.lucerna.exchange.replication.snapshot.SnapshotFrame;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;

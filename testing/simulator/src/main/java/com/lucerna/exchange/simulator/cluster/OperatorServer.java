@@ -16,7 +16,7 @@ import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.engine.FailingEngine;

@@ -2,7 +2,7 @@ package com.lucerna.exchange.simulator.engine;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.operator.OperatorReport;
-import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.simulator.check.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package com.lucerna.exchange.launcher.upgrade;
 
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.OperatorReport;
-import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

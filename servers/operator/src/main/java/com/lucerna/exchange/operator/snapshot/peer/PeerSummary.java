@@ -7,7 +7,7 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.Signable;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotHeader;
+import com.lucerna.exchange.replication.snapshot.SnapshotHeader;
 import java.util.List;
 
 /**

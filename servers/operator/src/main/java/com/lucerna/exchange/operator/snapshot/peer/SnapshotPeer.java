@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.snapshot.peer;
 
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.replication.snapshot.SnapshotFrame;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;

@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.snapshot.registry;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.operator.snapshot.certification.Certifier;
-import com.lucerna.exchange.operator.state.ClusterChunk;
+import com.lucerna.exchange.replication.state.ClusterChunk;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.snapshot.registry;
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.operator.service.RegistryFeed;
-import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.replication.state.HandoffPlan;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Registry;
 import java.util.Comparator;

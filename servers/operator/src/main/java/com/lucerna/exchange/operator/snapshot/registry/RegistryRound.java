@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.snapshot.registry;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;

@@ -1,9 +1,9 @@
 package com.lucerna.exchange.operator.snapshot.restore;
 
-import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
+import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.replication.snapshot.SnapshotFrame;
+import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,11 +2,11 @@ package com.lucerna.exchange.operator.snapshot.restore;
 
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.StateFormatException;
-import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
+import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.replication.snapshot.SnapshotFrame;
+import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,12 +1,12 @@
 package com.lucerna.exchange.operator.snapshot.restore;
 
 import com.lucerna.exchange.engine.EngineRestorer;
-import com.lucerna.exchange.operator.service.LogAddress;
-import com.lucerna.exchange.operator.service.RestoredEpoch;
-import com.lucerna.exchange.operator.snapshot.format.BlockIo;
-import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
-import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
-import com.lucerna.exchange.operator.snapshot.store.Pacer;
+import com.lucerna.exchange.replication.snapshot.BlockIo;
+import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.replication.snapshot.LogAddress;
+import com.lucerna.exchange.replication.snapshot.Pacer;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.snapshot.StateDecoder;
 import com.lucerna.exchange.volume.VolumeFile;
 import java.util.function.Supplier;
 import org.agrona.ExpandableArrayBuffer;

@@ -1,11 +1,11 @@
 package com.lucerna.exchange.operator.snapshot.restore;
 
-import com.lucerna.exchange.operator.service.RestoredEpoch;
-import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotHeader;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
+import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
+import com.lucerna.exchange.replication.snapshot.SnapshotHeader;
+import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import java.io.UncheckedIOException;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,14 @@
 package com.lucerna.exchange.operator.snapshot.restore;
 
 import com.lucerna.exchange.engine.EngineRestorer;
-import com.lucerna.exchange.operator.service.LogAddress;
-import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
-import com.lucerna.exchange.operator.snapshot.format.BlockIo;
-import com.lucerna.exchange.operator.snapshot.format.ChunkReader;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
-import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
+import com.lucerna.exchange.replication.snapshot.BlockIo;
+import com.lucerna.exchange.replication.snapshot.ChunkReader;
+import com.lucerna.exchange.replication.snapshot.LogAddress;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
+import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
+import com.lucerna.exchange.replication.snapshot.StateDecoder;
 import com.lucerna.exchange.volume.Volume;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;

@@ -1,17 +1,17 @@
 package com.lucerna.exchange.operator.snapshot.save;
 
-import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.certification.Certifier;
-import com.lucerna.exchange.operator.snapshot.format.BlockIo;
-import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
-import com.lucerna.exchange.operator.snapshot.format.StateEncoder;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
-import com.lucerna.exchange.operator.snapshot.store.Pacer;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
-import com.lucerna.exchange.operator.state.ClusterState;
-import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.replication.snapshot.BlockIo;
+import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
+import com.lucerna.exchange.replication.snapshot.Pacer;
+import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
+import com.lucerna.exchange.replication.snapshot.StateEncoder;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.volume.VolumeFile;

@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.snapshot.store;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
-import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.replication.snapshot.LogAddress;
 import org.jspecify.annotations.Nullable;
 
 /**

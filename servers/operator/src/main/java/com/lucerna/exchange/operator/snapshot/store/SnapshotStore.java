@@ -1,17 +1,17 @@
 package com.lucerna.exchange.operator.snapshot.store;
 
-import static com.lucerna.exchange.operator.snapshot.format.SnapshotFiles.CERTIFICATE;
-import static com.lucerna.exchange.operator.snapshot.format.SnapshotFiles.CHUNKS;
-import static com.lucerna.exchange.operator.snapshot.format.SnapshotFiles.LEAVES;
-import static com.lucerna.exchange.operator.snapshot.format.SnapshotFiles.MANIFEST;
-import static com.lucerna.exchange.operator.snapshot.format.SnapshotFiles.getBaseName;
+import static com.lucerna.exchange.replication.snapshot.SnapshotFiles.CERTIFICATE;
+import static com.lucerna.exchange.replication.snapshot.SnapshotFiles.CHUNKS;
+import static com.lucerna.exchange.replication.snapshot.SnapshotFiles.LEAVES;
+import static com.lucerna.exchange.replication.snapshot.SnapshotFiles.MANIFEST;
+import static com.lucerna.exchange.replication.snapshot.SnapshotFiles.getBaseName;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
-import com.lucerna.exchange.operator.snapshot.format.BlockIo;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
+import com.lucerna.exchange.replication.snapshot.BlockIo;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
+import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import com.lucerna.exchange.volume.Volume;
 import com.lucerna.exchange.volume.VolumeFile;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.operator.snapshot.store;
 
-import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.volume.Volume;
 
 /** An empty file whose name says which generation has taken over from this cluster. */

@@ -1,0 +1,82 @@
+package com.lucerna.exchange.replication.snapshot;
+
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
+import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.engine.StateAudit;
+import com.lucerna.exchange.replication.state.ClusterState;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Walks a frozen epoch one chunk at a time, and computes its checkpoint. It does not close the frozen view. */
+public final class StateEncoder {
+    private final FrozenEpoch epoch;
+    private final List<ChunkDescriptor> chunks = new ArrayList<>();
+
+    /** A fully walked state. It may be signed only if it has no {@code violations}. */
+    public record EncodedState(SnapshotManifest manifest, WithdrawalLeaves leaves, List<String> violations) {}
+
+    public StateEncoder(FrozenEpoch epoch) {
+        this.epoch = epoch;
+    }
+
+    /** Encodes the next chunk at the start of {@code target}, or returns null after the last. */
+    public @Nullable ChunkDescriptor encodeNextChunk(ExpandableArrayBuffer target) {
+        int length;
+        if (chunks.isEmpty()) {
+            byte[] clusterChunk = epoch.cluster().encode();
+            target.putBytes(0, clusterChunk);
+            length = clusterChunk.length;
+        } else {
+            length = epoch.engine().encodeNextChunk(target, 0);
+        }
+        if (length == 0) {
+            return null;
+        }
+        chunks.add(ChunkDescriptor.describeNext(chunks, length, ChunkDescriptor.hashChunk(target, length)));
+        return chunks.getLast();
+    }
+
+    public ChunkDescriptor getChunk(int chunkIndex) {
+        return chunks.get(chunkIndex);
+    }
+
+    public int getChunkCount() {
+        return chunks.size();
+    }
+
+    /** Returns the result, once {@link #encodeNextChunk} has returned null. */
+    public EncodedState finishEncoding(String exchangeId) {
+        StateAudit audit = epoch.engine().getAudit();
+        var leaves = WithdrawalLeaves.collectLeaves(
+                audit.withdrawalTotals().size(),
+                audit.withdrawalTotals().stream()
+                        .map(total -> new WithdrawalLeaf(total.accountId(), total.amount()))
+                        .iterator());
+        List<String> violations = new ArrayList<>(audit.violations());
+        if (audit.withdrawnTotal() > audit.depositedTotal()) {
+            violations.add(
+                    "withdrawnTotal=" + audit.withdrawnTotal() + " exceeds depositedTotal=" + audit.depositedTotal());
+        }
+        ClusterState state = epoch.cluster().copyState();
+        var checkpoint = new Checkpoint(
+                exchangeId,
+                state.getGeneration(),
+                epoch.cluster().getEndedEpoch(),
+                state.getPosition(),
+                state.getRulesVersion(),
+                new Digest(epoch.cluster().getOutputHash()),
+                SnapshotManifest.computeStateDigest(chunks),
+                new WithdrawalTree(leaves).getRoot(),
+                audit.depositCursor(),
+                audit.depositedTotal());
+        return new EncodedState(
+                new SnapshotManifest(new SnapshotHeader(checkpoint, epoch.address()), chunks),
+                leaves,
+                List.copyOf(violations));
+    }
+}

@@ -1,0 +1,171 @@
+package com.lucerna.exchange.replication.state;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The replicated state outside the engine. It is the same in every cluster generation at the same input position. Not
+ * thread-safe.
+ */
+public final class ClusterState {
+    private long position;
+    private long timeMs;
+    private long epoch;
+    private int generation;
+    private int rulesVersion;
+    private HandoffPhase phase;
+    private HandoffPlan plan;
+    /** An aborted id is never announced again, because a certificate that voids it may exist. */
+    private final List<Long> abortedIds;
+
+    ClusterState(
+            long position,
+            long timeMs,
+            long epoch,
+            int generation,
+            int rulesVersion,
+            HandoffPhase phase,
+            HandoffPlan plan,
+            List<Long> abortedIds) {
+        this.position = position;
+        this.timeMs = timeMs;
+        this.epoch = epoch;
+        this.generation = generation;
+        this.rulesVersion = rulesVersion;
+        this.phase = phase;
+        this.plan = plan;
+        this.abortedIds = new ArrayList<>(abortedIds);
+    }
+
+    /** Returns the state before the first entry of a new exchange. The first epoch is 1. */
+    public static ClusterState createGenesis(int generation, int rulesVersion) {
+        return new ClusterState(0, 0, 1, generation, rulesVersion, HandoffPhase.NONE, HandoffPlan.NONE, List.of());
+    }
+
+    public ClusterState copy() {
+        return new ClusterState(position, timeMs, epoch, generation, rulesVersion, phase, plan, abortedIds);
+    }
+
+    /**
+     * Applies an entry and returns whether it took effect. An entry has none if this state already covers its position,
+     * if its cluster has handed off, or if the handoff phase forbids it.
+     *
+     * @throws IllegalStateException if {@link #isMissingEntriesBefore} it
+     */
+    public boolean applyEntry(LogEntry entry) {
+        if (isMissingEntriesBefore(entry)) {
+            throw new IllegalStateException(
+                    "entry position=" + entry.getPosition() + " does not follow state position=" + position);
+        }
+        if (!isContinuedBy(entry)) {
+            return false;
+        }
+        position++;
+        timeMs = Math.max(timeMs, entry.getTimeMs());
+        switch (entry.getKind()) {
+            case BATCH -> {}
+            case EPOCH_END -> epoch++;
+            case ANNOUNCE -> {
+                plan = decodePlan(entry);
+                phase = HandoffPhase.ANNOUNCED;
+            }
+            case SEAL -> {
+                epoch++;
+                phase = HandoffPhase.SEALED;
+            }
+            case COMMIT -> {
+                generation = plan.generation();
+                rulesVersion = plan.rulesVersion();
+                phase = HandoffPhase.COMMITTED;
+            }
+            case ABORT -> {
+                abortedIds.add(plan.announcementId());
+                phase = HandoffPhase.ABORTED;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether {@code entry} has the next position and would take effect. */
+    public boolean isContinuedBy(LogEntry entry) {
+        return entry.getPosition() == position + 1 && entry.getGeneration() == generation && isAllowed(entry);
+    }
+
+    /** Returns whether entries lie between this state and {@code entry}, so that a later snapshot is needed. */
+    public boolean isMissingEntriesBefore(LogEntry entry) {
+        return entry.getPosition() > position + 1 && entry.getGeneration() >= generation;
+    }
+
+    /** Returns whether an ANNOUNCE entry with {@code candidate} would take effect. */
+    public boolean canAnnounce(HandoffPlan candidate) {
+        return !phase.isPending() && candidate.generation() > generation && !isAborted(candidate.announcementId());
+    }
+
+    public boolean isAborted(long announcementId) {
+        return abortedIds.contains(announcementId);
+    }
+
+    private boolean isAllowed(LogEntry entry) {
+        return switch (entry.getKind()) {
+            case BATCH, EPOCH_END -> phase != HandoffPhase.SEALED;
+            case ANNOUNCE -> canAnnounce(decodePlan(entry));
+            case SEAL -> phase == HandoffPhase.ANNOUNCED && isOfPlan(entry) && epoch + 1 == plan.handoffEpoch();
+            case COMMIT -> phase == HandoffPhase.SEALED && isOfPlan(entry);
+            case ABORT -> phase.isPending() && isOfPlan(entry);
+        };
+    }
+
+    private boolean isOfPlan(LogEntry entry) {
+        return entry.getAnnouncementId() == plan.announcementId();
+    }
+
+    private static HandoffPlan decodePlan(LogEntry entry) {
+        return HandoffPlan.decode(entry.getBuffer(), entry.getPayloadOffset());
+    }
+
+    /** Returns the number of entries that have taken effect, in all generations. */
+    public long getPosition() {
+        return position;
+    }
+
+    public long getTimeMs() {
+        return timeMs;
+    }
+
+    /** Returns the epoch in progress. In the snapshot of epoch E it is E + 1. */
+    public long getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the generation of the active cluster. */
+    public int getGeneration() {
+        return generation;
+    }
+
+    public int getRulesVersion() {
+        return rulesVersion;
+    }
+
+    public HandoffPhase getPhase() {
+        return phase;
+    }
+
+    /** Returns the most recently announced handoff, or {@link HandoffPlan#NONE}. */
+    public HandoffPlan getPlan() {
+        return plan;
+    }
+
+    public int getAbortedCount() {
+        return abortedIds.size();
+    }
+
+    List<Long> getAbortedIds() {
+        return List.copyOf(abortedIds);
+    }
+
+    @Override
+    public String toString() {
+        return "position=" + position + " timeMs=" + timeMs + " epoch=" + epoch + " generation=" + generation
+                + " rulesVersion=" + rulesVersion + " phase=" + phase + " plan=" + plan + " abortedIds=" + abortedIds;
+    }
+}
