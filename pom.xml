@@ -27,6 +27,7 @@
     <module>servers/webapi</module>
     <module>servers/console</module>
     <module>clients/sdk</module>
+    <module>tools/replay</module>
     <module>tools/launcher</module>
     <module>clients/cli</module>
     <module>clients/examples/market-maker</module>

@@ -34,6 +34,7 @@ final class ModuleDependencyTest {
             "client",
             "registry",
             "operator",
+            "replay",
             "archive",
             "gateway",
             "webapi",

@@ -12,7 +12,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.handoff.CompleteArchives;
-import com.lucerna.exchange.operator.replay.ReplaySource;
+import com.lucerna.exchange.replay.ReplaySource;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.nio.file.Path;
 import java.security.Provider;

@@ -6,7 +6,7 @@ import com.lucerna.exchange.archive.snapshot.SnapshotCatalog;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.operator.replay.ReplaySource;
+import com.lucerna.exchange.replay.ReplaySource;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.util.ArrayList;
 import java.util.List;

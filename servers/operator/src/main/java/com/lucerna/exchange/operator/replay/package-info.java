@@ -1,5 +1,0 @@
-/** Offline tools for an operator's log and snapshots: replay, diff, backup and restore. */
-@NullMarked
-package com.lucerna.exchange.operator.replay;
-
-import org.jspecify.annotations.NullMarked;

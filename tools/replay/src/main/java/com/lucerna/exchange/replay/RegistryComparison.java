@@ -1,0 +1,89 @@
+package com.lucerna.exchange.replay;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps a restore from trusting an old registry, which would reuse deposit numbers and know too early a last checkpoint. */
+final class RegistryComparison {
+    private RegistryComparison() {}
+
+    /** Presents the receipts of every operator on this host. It throws if one of them proves that the registry has lost entries. */
+    static void presentReceipts(Deployment deployment, Registry registry) {
+        List<RegistryUnavailableException> failures = new ArrayList<>();
+        for (int generation : deployment.listGenerations()) {
+            for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
+                try {
+                    new ReceiptFile(registry, deployment.getDataDirectory(Deployment.getOperatorName(generation, id)))
+                            .presentReceipts();
+                } catch (RegistryUnavailableException e) {
+                    // A later operator may hold a later receipt.
+                    failures.add(e);
+                }
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new UserInputException(
+                    "the registry must run and hold all confirmed entries; if it has lost some, follow the runbook"
+                            + " 'Registry has lost entries' first: "
+                            + failures.getLast().getMessage(),
+                    failures.getLast());
+        }
+    }
+
+    /**
+     * Throws if the source starts after the checkpoint of {@code latestEpoch}, and may be of a history that the last restore
+     * abandoned. It would then hold balances that the vault has paid against a checkpoint of the other history.
+     */
+    static void checkLineage(DataLocation location, Replayer.Report source, long latestEpoch, ExchangeHistory current) {
+        boolean isOfCurrentHistory = source.state().getTimeMs() >= current.restoredAtMs()
+                || DirectoryOwner.findOwner(location.logDirectory())
+                        .filter(owner -> owner.historyId() == current.historyId())
+                        .isPresent();
+        if (source.verifiedEpoch() < latestEpoch && !isOfCurrentHistory) {
+            throw new UserInputException(location.name()
+                    + " is from before the last restore, and starts after the registered checkpoint of epoch="
+                    + latestEpoch
+                    + ", so it may not contain the withdrawals that were paid against it; use a later source."
+                    + " To repeat that restore with its own source, pass --history-id " + current.historyId());
+        }
+    }
+
+    /** Throws if the registry would refuse every checkpoint of the cluster that is active in {@code lastState}. */
+    static void checkGeneration(String sourceName, ClusterState lastState, ClusterHistory clusters) {
+        int generation = lastState.getGeneration();
+        int confirmedGeneration = clusters.getConfirmedCluster().generation();
+        boolean isPending = clusters.findPending()
+                .filter(record -> record.announcement().cluster().generation() == generation)
+                .isPresent();
+        if (generation != confirmedGeneration && !isPending) {
+            throw new UserInputException(sourceName + " ends while generation=" + generation
+                    + " is active, but the registry has confirmed generation=" + confirmedGeneration
+                    + " and no pending handoff to that one; use another source, or a newer copy of the registry");
+        }
+    }
+
+    /** Throws unless the registry has every deposit that the source has credited. This needs no receipt. */
+    static void checkDeposits(String sourceName, Replayer.Report source, RegistryStatus registry) {
+        if (source.depositCursor() > registry.lastDepositNumber()) {
+            throw new UserInputException(sourceName
+                    + " has credited deposits that the registry has lost: it ends at lastDepositNumber="
+                    + registry.lastDepositNumber()
+                    + ". Put back a newer copy of the registry, or run 'lucerna registry --accept-loss --deposit-cursor "
+                    + source.depositCursor() + " --deposited-total "
+                    + BigDecimal.valueOf(source.depositedTotal(), Limits.CASH_DECIMALS)
+                            .toPlainString() + "', and repeat this command");
+        }
+    }
+}

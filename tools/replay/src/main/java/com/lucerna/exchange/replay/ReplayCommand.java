@@ -1,0 +1,76 @@
+package com.lucerna.exchange.replay;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Replays a recorded log offline. The exit code is 0 only if a checkpoint was reproduced and none differed. */
+@Command(
+        name = "replay",
+        description =
+                "Re-executes a log from a snapshot with this build, and checks each epoch's output hash and state digest against the registry.")
+public final class ReplayCommand extends OfflineCommand {
+    @Parameters(paramLabel = "SOURCE", description = ReplaySource.DESCRIPTION)
+    private String source = "";
+
+    @Option(
+            names = "--from-epoch",
+            paramLabel = "EPOCH",
+            description = "The snapshot to start from; 0 is the genesis. Default: the oldest that the log continues.")
+    private @Nullable Long startEpoch;
+
+    @Option(names = "--to-position", paramLabel = "POSITION", description = "The last input position to execute.")
+    private long lastPosition = Long.MAX_VALUE;
+
+    @Option(
+            names = "--offline",
+            description = "Checks against the certificates stored beside the snapshots, not the registry.")
+    private boolean isOffline;
+
+    @Option(
+            names = "--trace",
+            paramLabel = "FILE",
+            description = "Writes each entry and its outputs to a new file, for 'lucerna diff'.")
+    private @Nullable Path traceFile;
+
+    @Option(names = "--trace-after", paramLabel = "POSITION", description = "Traces only the later positions.")
+    private long untracedPosition;
+
+    @Override
+    int runCommand(Deployment deployment, PrintWriter out) {
+        try (ReplaySource history = ReplaySource.openProvidedSource(deployment, source, startEpoch)
+                        .orElseGet(() -> new RecordedHistory(
+                                deployment, DataLocation.resolveSource(deployment, source), startEpoch));
+                HttpRegistry registry = isOffline ? null : HttpRegistry.createClient(deployment);
+                TraceFile.Writer trace = traceFile == null ? null : new TraceFile.Writer(traceFile)) {
+            reportDamage(history, out);
+            var replayer = new Replayer(
+                    history,
+                    epoch ->
+                            registry == null ? history.findCertifiedCheckpoint(epoch) : findRegistered(registry, epoch),
+                    out);
+            Replayer.Report report = replayer.replayHistory(lastPosition, (entry, outputs, offset, length) -> {
+                if (trace != null && entry.getPosition() > untracedPosition) {
+                    trace.writeStep(entry, outputs, offset, length);
+                }
+            });
+            out.println("position=" + report.state().getPosition() + " messages=" + report.messageCount()
+                    + " messages_per_s=" + Math.round(report.messageCount() * 1e9 / Math.max(1, report.executionNs()))
+                    + " checkpoints_reproduced=" + report.verifiedCount());
+            if (report.mismatch() != null) {
+                throw new UserInputException(report.mismatch());
+            }
+            if (report.verifiedCount() == 0 && traceFile == null) {
+                throw new UserInputException(
+                        "nothing was verified: the replayed log ends no epoch that has a checkpoint");
+            }
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package com.lucerna.exchange.replay;
+
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.PendingRestore;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.KeyChanges;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Makes one surviving history the history of every operator. Nothing else lets a cluster with lost disks vote again. */
+@Command(
+        name = "restore",
+        description =
+                "After the loss of a majority of disks, gives the stopped operators one surviving history. Without --accept-loss it only reports what may be lost.")
+public final class RestoreCommand extends OfflineCommand {
+    private static final int PROBE_TIMEOUT_MS = 1000;
+
+    /** More than the command line can issue between two checkpoints. */
+    private static final int SKIPPED_ID_COUNT = 10_000;
+
+    @Parameters(paramLabel = "SOURCE", description = ReplaySource.DESCRIPTION)
+    private String source = "";
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            split = ",",
+            description = "The operators on this host. Default: all. Every operator must get the same SOURCE.")
+    private List<Integer> operatorIds = new ArrayList<>();
+
+    @Option(names = "--accept-loss", description = "Replaces the operators' data.")
+    private boolean isLossAccepted;
+
+    @Option(
+            names = "--history-id",
+            paramLabel = "ID",
+            description =
+                    "The id of the new history, to repeat a completed restore on one host. Default: derived from SOURCE.")
+    private @Nullable Long historyId;
+
+    @Override
+    int runCommand(Deployment deployment, PrintWriter out) {
+        Optional<PendingRestore> pending = PendingRestore.findRestore(deployment);
+        if (isLossAccepted && pending.isPresent() && pending.get().arguments().equals(formatArguments())) {
+            out.println("Finishing the interrupted restore.");
+            out.println(pending.get().summary());
+            try (var transaction = new RestoreTransaction(deployment)) {
+                finishRestore(transaction, pending.get(), out);
+            }
+            return 0;
+        }
+        PendingRestore.checkAbsent(deployment);
+        CheckpointCertificate registered;
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            RegistryComparison.presentReceipts(deployment, registry);
+            registered = registry.findLatestCheckpoint().orElse(null);
+        }
+        Optional<ReplaySource> archive =
+                ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH);
+        if (archive.isPresent()) {
+            restoreEntries(deployment, archive.get(), registered, out);
+            return 0;
+        }
+        DataLocation location = DataLocation.resolveSource(deployment, source);
+        Replayer.Report report = verifyHistory(deployment, location, out);
+        if (report.state().getGeneration() == location.generation()) {
+            restoreFiles(deployment, location, report, registered, out);
+        } else {
+            // The log of a standby or a retired operator has the active cluster's entries at other indexes.
+            restoreEntries(deployment, new RecordedHistory(deployment, location, null), registered, out);
+        }
+        return 0;
+    }
+
+    private String formatArguments() {
+        return source + " --accept-loss"
+                + (operatorIds.isEmpty()
+                        ? ""
+                        : operatorIds.stream().map(String::valueOf).collect(Collectors.joining(",", " --id ", "")))
+                + (historyId == null ? "" : " --history-id " + historyId);
+    }
+
+    /** Closes {@code entries}. */
+    private void restoreEntries(
+            Deployment deployment, ReplaySource entries, @Nullable CheckpointCertificate registered, PrintWriter out) {
+        try (entries;
+                var scratch = new ScratchDirectory(deployment.directory().resolve("restore-source"))) {
+            reportDamage(entries, out);
+            DataLocation backup =
+                    BackupBuilder.buildBackup(entries, registered, scratch.getPath(), loadLogSettings(deployment));
+            restoreFiles(deployment, backup, verifyHistory(deployment, backup, out), registered, out);
+        }
+    }
+
+    private void restoreFiles(
+            Deployment deployment,
+            DataLocation location,
+            Replayer.Report report,
+            @Nullable CheckpointCertificate registered,
+            PrintWriter out) {
+        ClusterConfig cluster = deployment.loadCluster(location.generation());
+        List<Integer> targetIds = operatorIds.isEmpty()
+                ? IntStream.range(0, cluster.operators().size()).boxed().toList()
+                : operatorIds.stream().distinct().toList();
+        targetIds.forEach(cluster::getOperator);
+        Path retiredMarker = deployment.getRetiredMarker(cluster.generation());
+        if (Files.exists(retiredMarker)) {
+            throw new UserInputException(source + " ends while generation=" + cluster.generation()
+                    + " is active, but that cluster is retired; use a later source, or delete " + retiredMarker
+                    + " to run it again");
+        }
+        ClusterState state = report.state();
+        String summary = String.join(
+                "\n",
+                source + " ends at position=" + state.getPosition() + " time=" + Instant.ofEpochMilli(state.getTimeMs())
+                        + " epoch=" + state.getEpoch() + " generation=" + state.getGeneration(),
+                "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
+                        + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.",
+                "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals."
+                        + " Gateways refuse the keys whose revocation the registry or a log on this host has recorded.");
+        out.println(summary);
+        if (!isLossAccepted) {
+            out.println(
+                    "Nothing was changed. Compare every surviving source, and repeat the command for the latest with --accept-loss.");
+            return;
+        }
+        deployment.listGenerations().stream()
+                .filter(generation -> generation >= cluster.generation())
+                .flatMap(generation -> deployment.loadCluster(generation).operators().stream())
+                .forEach(operator -> checkStopped(operator.host(), operator.statusPort()));
+        deployment.exchange().gateways().forEach(gateway -> checkStopped(gateway.host(), gateway.statusPort()));
+        // Hosts that restore the same source derive the same id.
+        ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
+        long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
+        KeyChanges registeredKeys;
+        LogEntry lostAbort;
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            registeredKeys = registry.getKeyChanges();
+            lostAbort = LostAbort.findEntry(state, registry.getClusters()).orElse(null);
+        }
+        KeyChanges keys = new LostKeyChanges(registeredKeys, state.getPosition(), out)
+                .collectChanges(deployment, cluster.generation());
+        var history = new ExchangeHistory(
+                Deployment.FORMAT_VERSION,
+                Objects.requireNonNullElse(historyId, derivedId),
+                Instant.now().toEpochMilli(),
+                Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
+                Math.max(previous.firstKeyId(), Math.max(report.maxKeyId(), keys.maxIssuedKeyId()) + 1)
+                        + SKIPPED_ID_COUNT,
+                Stream.concat(previous.parseRevokedKeyIds().stream(), keys.revokedKeyIds().stream())
+                        .distinct()
+                        .sorted()
+                        .map(String::valueOf)
+                        .collect(Collectors.joining(",")));
+        try (var transaction = new RestoreTransaction(deployment)) {
+            new RestoreStager(deployment, transaction, history.historyId())
+                    .stageServers(location, targetIds, report.verifiedEpoch(), registered, lostAbort);
+            finishRestore(transaction, transaction.commitRestore(formatArguments(), summary, history), out);
+        }
+    }
+
+    private static void finishRestore(RestoreTransaction transaction, PendingRestore pending, PrintWriter out) {
+        transaction.finishRestore(pending);
+        pending.directories().stream()
+                .map(directory -> Path.of(directory.path()).getFileName())
+                .distinct()
+                .forEach(name -> out.println("restored " + name));
+        out.println("The previous files of each operator and gateway are in its subdirectories " + pending.archiveName()
+                + ".");
+        out.println("history_id=" + pending.history().historyId() + "; copy " + ExchangeHistory.FILE_NAME
+                + " to every host that does not run this command, and repeat 'lucerna bundle'.");
+        if (pending.history().parseRevokedKeyIds().contains(Limits.ADMIN_KEY_ID)) {
+            out.println("Gateways refuse the revoked key " + Limits.ADMIN_KEY_ID
+                    + ". If its replacement is lost, remove it from"
+                    + " revoked_key_ids in the " + ExchangeHistory.FILE_NAME
+                    + " of one gateway that only the administrator reaches,"
+                    + " and replace and revoke it again there.");
+        }
+    }
+
+    /** A history that ends before a registered checkpoint would hold balances that the vault may have paid out. */
+    private Replayer.Report verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
+        try (var history = new RecordedHistory(deployment, location, null);
+                HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            reportDamage(history, out);
+            Replayer.Report report = new Replayer(history, epoch -> findRegistered(registry, epoch), out)
+                    .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});
+            if (report.mismatch() != null) {
+                throw new UserInputException(report.mismatch());
+            }
+            RegistryStatus status = registry.getStatus();
+            RegistryComparison.checkDeposits(location.name(), report, status);
+            long latestEpoch = status.latestEpoch();
+            if (report.state().getEpoch() <= latestEpoch) {
+                throw createOutdatedSourceError(location.name(), report.state(), latestEpoch);
+            }
+            ExchangeHistory current = ExchangeHistory.loadHistory(deployment);
+            if (!Objects.equals(historyId, current.historyId())) {
+                RegistryComparison.checkLineage(location, report, latestEpoch, current);
+            }
+            RegistryComparison.checkGeneration(location.name(), report.state(), registry.getClusters());
+            return report;
+        }
+    }
+
+    static UserInputException createOutdatedSourceError(String sourceName, ClusterState lastState, long latestEpoch) {
+        return new UserInputException(sourceName + " ends in epoch=" + lastState.getEpoch()
+                + ", before the registered checkpoint of epoch=" + latestEpoch
+                + "; withdrawals may have been paid against that checkpoint, so a later source is needed");
+    }
+
+    private static void checkStopped(String host, int statusPort) {
+        try (var socket = new Socket()) {
+            socket.connect(new InetSocketAddress(host, statusPort), PROBE_TIMEOUT_MS);
+        } catch (IOException _) {
+            return;
+        }
+        throw new UserInputException("a server is running at " + host + ":" + statusPort
+                + "; stop every operator, those of a standby cluster too, and every gateway first");
+    }
+}

@@ -1,0 +1,116 @@
+package com.lucerna.exchange.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.ClusterChunk;
+import com.lucerna.exchange.replication.state.StateMachine;
+import com.lucerna.exchange.settlement.KeyChanges;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source ends at position 4. The scripted archive ends at position 8, and has states at positions 0, 3 and 6. */
+class LostKeyChangesTest {
+    private static final long LAST_POSITION = 8;
+
+    @TempDir
+    Path directory;
+
+    private final List<Long> replayedPositions = new ArrayList<>();
+    private final StringWriter output = new StringWriter();
+    private long damagedEpoch = -1;
+    private long missingPosition = -1;
+
+    @Test
+    void replaysTheEntriesBetweenTheSourceAndTheNewestSnapshot() throws IOException {
+        searchArchive();
+
+        assertThat(replayedPositions).containsExactly(4L, 5L, 6L, 7L, 8L);
+        assertThat(output.toString()).isEmpty();
+    }
+
+    @Test
+    void startsBeforeADamagedSnapshot() throws IOException {
+        damagedEpoch = 3;
+
+        searchArchive();
+
+        assertThat(replayedPositions).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
+    }
+
+    @Test
+    void reportsAHoleAndContinuesAfterIt() throws IOException {
+        missingPosition = 6;
+
+        searchArchive();
+
+        assertThat(replayedPositions).containsExactly(4L, 5L, 7L, 8L);
+        assertThat(output.toString()).contains("from position=6 to position=6");
+    }
+
+    private void searchArchive() throws IOException {
+        Deployment deployment = new RecordedExchange(directory).deployment;
+        new LostKeyChanges(new KeyChanges(0, List.of()), 4, new PrintWriter(output))
+                .searchArchive("archive-0", epoch -> Optional.of(openArchive(deployment, epoch == null ? 0 : epoch)));
+    }
+
+    private ReplaySource openArchive(Deployment deployment, long startEpoch) {
+        var isStateLoaded = new AtomicBoolean();
+        return (ReplaySource) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ReplaySource.class},
+                (_, method, _) -> switch (method.getName()) {
+                    case "listStartEpochs" -> new TreeMap<>(Map.of(0L, 0L, 3L, 3L, 6L, 6L));
+                    case "loadStartState" -> {
+                        if (startEpoch == damagedEpoch) {
+                            throw new UserInputException("the snapshot of epoch=" + startEpoch + " is damaged");
+                        }
+                        isStateLoaded.set(true);
+                        yield createState(deployment, startEpoch);
+                    }
+                    case "openEntries" -> openEntries(startEpoch, isStateLoaded.get());
+                    case "close" -> null;
+                    default -> throw new AssertionError("unexpected method=" + method);
+                });
+    }
+
+    private static RestoredEpoch createState(Deployment deployment, long epoch) {
+        RestoredEpoch genesis = ReplaySource.createGenesis(deployment, deployment.loadCluster(1));
+        var machine = new StateMachine(genesis.cluster().copyState(), genesis.engine());
+        for (long position = 1; position <= epoch; position++) {
+            machine.applyEntry(RecordedExchange.createEntry(position), new OutputBuffer(0));
+        }
+        return new RestoredEpoch(
+                genesis.address(),
+                new ClusterChunk(machine.getState(), genesis.cluster().getOutputHash()),
+                machine.getEngine());
+    }
+
+    private ReplaySource.Entries openEntries(long startPosition, boolean isReplay) {
+        var position = new AtomicLong(startPosition);
+        return () -> {
+            if (position.incrementAndGet() > LAST_POSITION || position.get() == missingPosition) {
+                return null;
+            }
+            if (isReplay) {
+                replayedPositions.add(position.get());
+            }
+            return RecordedExchange.createEntry(position.get());
+        };
+    }
+}

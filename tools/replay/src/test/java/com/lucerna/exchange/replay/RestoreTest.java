@@ -1,0 +1,393 @@
+package com.lucerna.exchange.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.PendingRestore;
+import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
+import com.lucerna.exchange.operator.ownership.OperatorVolumes;
+import com.lucerna.exchange.replication.snapshot.LogAddress;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.HandoffPlan;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.ClusterRecord;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.storage.LogSettings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestoreTest {
+    private static final ExchangeHistory HISTORY = new ExchangeHistory(1, 7, 1000, 10, 10);
+    private static final List<Long> POSITIONS = List.of(2L, 3L, 4L, 5L);
+
+    @TempDir
+    Path directory;
+
+    private RecordedExchange exchange;
+    private DataLocation source;
+
+    @BeforeEach
+    void createSource() throws IOException {
+        exchange = new RecordedExchange(directory);
+        source = exchange.writeOperator(1, 5, 3);
+        Files.writeString(source.logDirectory().resolve("registry-receipt.json"), "{}");
+        Path gateway = Files.createDirectories(exchange.deployment.getDataDirectory("gateway-0"));
+        Files.writeString(gateway.resolve("watermark.json"), "{}");
+    }
+
+    @Test
+    void survivesAKillOrAPowerLossAtEveryStep() throws IOException {
+        var random = new SplittableRandom(1);
+        boolean isComplete = false;
+        for (int stepCount = 0; !isComplete; stepCount++) {
+            for (boolean isPowerLost : List.of(false, true)) {
+                Path runDirectory = directory.resolve("run");
+                var fileSystem = new CrashingFileSystem(runDirectory.resolve("trash"));
+                Deployment deployment = copyDeployment(runDirectory.resolve("exchange"));
+                var crashing = new Deployment(fileSystem.wrapPath(deployment.directory()), deployment.exchange());
+                isComplete = fileSystem.runProcess(stepCount, () -> restoreOperators(crashing));
+                if (isPowerLost) {
+                    fileSystem.losePower();
+                }
+                if (!isComplete) {
+                    assertWholeOrRefused(deployment);
+                    boolean isRepeated = fileSystem.runProcess(random.nextInt(40), () -> restoreOperators(crashing));
+                    fileSystem.losePower();
+                    assertWholeOrRefused(deployment);
+                    if (!isRepeated) {
+                        fileSystem.runProcess(Long.MAX_VALUE, () -> restoreOperators(crashing));
+                        fileSystem.losePower();
+                    }
+                }
+                assertRestored(deployment);
+                Directories.deleteTree(runDirectory);
+            }
+        }
+    }
+
+    @Test
+    void keepsTheLogBeforeTheSnapshot() {
+        restoreOperators(exchange.deployment);
+        assertThat(RecordedExchange.listPositions(source)).isEqualTo(POSITIONS);
+    }
+
+    @Test
+    void dropsTheCertificateOfAnEpochThatTheSourceDoesNotEnd() {
+        source.openSnapshotFiles().writeCertificate(exchange.certifyEpoch(6));
+        restoreOperators(exchange.deployment);
+        assertThat(source.openSnapshotFiles().listEpochs(SnapshotFiles.CERTIFICATE))
+                .containsExactly(3L);
+    }
+
+    @Test
+    void startsFromTheSnapshotOfTheSourceIfTheRegistryIsBehindIt() {
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            DataLocation backup = exchange.buildBackup(history, exchange.certifyEpoch(1), directory.resolve("backup"));
+            assertThat(backup.openSnapshotFiles().listEpochs(SnapshotFiles.MANIFEST))
+                    .containsExactly(3L);
+            assertThat(RecordedExchange.listPositions(backup)).isEqualTo(POSITIONS);
+        }
+    }
+
+    /** A standby or a retired operator is restored in this way. */
+    @ParameterizedTest(name = "registeredEpoch={0}")
+    @ValueSource(longs = {3, 4, 5})
+    void rebuiltFilesKeepTheLogBeforeTheRegisteredCheckpoint(long registeredEpoch) {
+        DataLocation backup;
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            backup = exchange.buildBackup(history, exchange.certifyEpoch(registeredEpoch), directory.resolve("backup"));
+        }
+
+        assertThat(RecordedExchange.listPositions(backup)).isEqualTo(POSITIONS);
+        try (var history = new RecordedHistory(exchange.deployment, backup, null)) {
+            assertThat(history.getStartAddress()).isEqualTo(new LogAddress(1, registeredEpoch, 1));
+            assertThat(history.getCopyAddress()).isEqualTo(new LogAddress(1, 1, 1));
+        }
+    }
+
+    @Test
+    void writesTheRegisteredSnapshotForEveryOperator() {
+        CheckpointCertificate registered = exchange.certifyEpoch(4);
+        try (var transaction = new RestoreTransaction(exchange.deployment)) {
+            new RestoreStager(exchange.deployment, transaction, HISTORY.historyId())
+                    .stageServers(source, List.of(0, 1), 4, registered, null);
+            transaction.finishRestore(transaction.commitRestore("operator-1-0", "", HISTORY));
+        }
+
+        for (String name : List.of("operator-1-0", "operator-1-1")) {
+            DataLocation operator = DataLocation.resolveSource(exchange.deployment, name);
+            assertThat(RecordedExchange.listPositions(operator)).isEqualTo(POSITIONS);
+            try (var history = new RecordedHistory(exchange.deployment, operator, 4L)) {
+                assertThat(history.findStartCheckpoint()).hasValue(registered.checkpoint());
+                assertThat(history.getStartAddress()).isEqualTo(new LogAddress(1, 4, 1));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PENDING", "ABORTED"})
+    void repeatsAnAbortThatTheRegistryHolds(ClusterRecord.State registeredState) {
+        var plan = new HandoffPlan(8, 20, 2, RulesVersion.CURRENT, HandoffPlan.NONE.membershipDigest());
+        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + HandoffPlan.ENCODED_BYTES]);
+        LogEntry.putHeader(buffer, 0, EntryKind.ANNOUNCE, 1, 6, 5000);
+        plan.encode(buffer, LogEntry.HEADER_BYTES);
+        var announcement = new Announcement(
+                exchange.deployment.exchange().exchangeId(),
+                plan.announcementId(),
+                DeploymentIdentities.describeCluster(exchange.deployment.loadCluster(1)),
+                plan.rulesVersion(),
+                plan.handoffEpoch());
+        var clusters = new ClusterHistory(List.of(new ClusterRecord(announcement, null, registeredState)));
+        DataLocation backup = DataLocation.locateBackup(directory.resolve("backup"), 1);
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            LogSettings settings = OfflineCommand.loadLogSettings(exchange.deployment);
+            HistoryCopier.copyHistory(
+                    history, backup, "backup", settings, 3, new LogEntry().wrap(buffer, 0, buffer.capacity()));
+        }
+
+        try (var transaction = new RestoreTransaction(exchange.deployment)) {
+            LogEntry lostAbort =
+                    LostAbort.findEntry(replayState(backup), clusters).orElse(null);
+            new RestoreStager(exchange.deployment, transaction, HISTORY.historyId())
+                    .stageServers(backup, List.of(0), 3, null, lostAbort);
+            transaction.finishRestore(transaction.commitRestore("backup", "", HISTORY));
+        }
+
+        assertThat(replayState(source).getPhase())
+                .isEqualTo(
+                        registeredState == ClusterRecord.State.ABORTED ? HandoffPhase.ABORTED : HandoffPhase.ANNOUNCED);
+    }
+
+    /** The source starts with the snapshot of epoch 3, ends at 5 s, and is of history 0. */
+    @ParameterizedTest(name = "registeredEpoch={0} historyId={1} restoredAtMs={2}")
+    @CsvSource({"2, 7, 6000, true", "3, 7, 6000, false", "-1, 7, 6000, false", "2, 7, 4000, false", "2, 0, 6000, false"
+    })
+    void refusesAnAbandonedHistoryThatStartsAfterTheRegisteredCheckpoint(
+            long registeredEpoch, long historyId, long restoredAtMs, boolean isRefused) {
+        Replayer.Report report = replayHistory(source, registeredEpoch);
+
+        Throwable refusal = catchThrowable(() -> RegistryComparison.checkLineage(
+                source, report, registeredEpoch, new ExchangeHistory(1, historyId, restoredAtMs, 0, 0)));
+
+        assertThat(refusal != null).isEqualTo(isRefused);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesASourceWhoseClusterTheRegistryHasAborted(ClusterRecord.State registeredState) {
+        ClusterDescription cluster = DeploymentIdentities.describeCluster(exchange.deployment.loadCluster(1));
+        var other = new ClusterDescription(2, cluster.members());
+        var clusters = new ClusterHistory(List.of(
+                new ClusterRecord(new Announcement("test", 0, other, 0, 0), null, ClusterRecord.State.CONFIRMED),
+                new ClusterRecord(
+                        new Announcement("test", 1, cluster, RulesVersion.CURRENT, 2), null, registeredState)));
+        ClusterState state = replayState(source);
+
+        Throwable refusal = catchThrowable(() -> RegistryComparison.checkGeneration(source.name(), state, clusters));
+
+        assertThat(refusal != null).isEqualTo(registeredState == ClusterRecord.State.ABORTED);
+    }
+
+    private ClusterState replayState(DataLocation location) {
+        return replayHistory(location, -1).state();
+    }
+
+    private Replayer.Report replayHistory(DataLocation location, long registeredEpoch) {
+        try (var history = new RecordedHistory(exchange.deployment, location, null)) {
+            return new Replayer(
+                            history,
+                            epoch -> Optional.of(epoch)
+                                    .filter(_ -> epoch == registeredEpoch)
+                                    .map(exchange::certifyEpoch)
+                                    .map(CheckpointCertificate::checkpoint),
+                            new PrintWriter(Writer.nullWriter()))
+                    .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});
+        }
+    }
+
+    /** The log has three segments, and the snapshot is in the last. */
+    @ParameterizedTest(name = "segmentIndex={0} fileOffset={1}")
+    @CsvSource({"0, 1030, 400", "2, 1030, 400", "0, 47, 400", "2, 47, 380"})
+    void readsPastDamageThatASnapshotSupersedes(
+            int segmentIndex, int fileOffset, long lastPosition, @TempDir Path otherDirectory) throws IOException {
+        var otherExchange = new RecordedExchange(otherDirectory);
+        DataLocation operator = otherExchange.writeOperator(0, 400, 380);
+        Path segment = Directories.listChildren(operator.logDirectory()).stream()
+                .filter(file -> file.getFileName().toString().startsWith("segment-"))
+                .sorted()
+                .filter(RestoreTest::hasEntries)
+                .toList()
+                .get(segmentIndex);
+        byte[] content = Files.readAllBytes(segment);
+        content[fileOffset] ^= (byte) 0x80;
+        Files.write(segment, content);
+
+        try (var history = new RecordedHistory(otherExchange.deployment, operator, null)) {
+            assertThat(history.findStartSnapshot().map(StoredSnapshot::getEpoch))
+                    .hasValue(380L);
+            ReplaySource.Entries entries = history.openEntries();
+            long position = 380;
+            for (LogEntry entry; (entry = entries.readNextEntry()) != null; ) {
+                assertThat(entry.getPosition()).isEqualTo(++position);
+            }
+            assertThat(position).isEqualTo(lastPosition);
+        }
+    }
+
+    private static boolean hasEntries(Path segment) {
+        try {
+            return Files.readAllBytes(segment)[47] != 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void keepsWhatTheArchivesHaveCovered() {
+        var coverage = new ArchivePin.Coverage(1, 3);
+        ArchiveExpectation.saveCoverage(source.logDirectory(), coverage);
+
+        restoreOperators(exchange.deployment);
+
+        assertThat(ArchiveExpectation.findCoverage(source.logDirectory())).hasValue(coverage);
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            DataLocation backup = exchange.buildBackup(history, exchange.certifyEpoch(4), directory.resolve("backup"));
+            assertThat(ArchiveExpectation.findCoverage(backup.logDirectory())).hasValue(coverage);
+        }
+    }
+
+    @Test
+    void startsFromALaterSnapshotIfTheOldestIsDamaged(@TempDir Path otherDirectory) throws IOException {
+        var otherExchange = new RecordedExchange(otherDirectory);
+        DataLocation operator = otherExchange.writeOperator(1, 5, 3, 4);
+        Path chunks = operator.snapshotDirectory().resolve("epoch-0000000003.chunks");
+        Files.write(chunks, new byte[(int) Files.size(chunks)]);
+
+        try (var history = new RecordedHistory(otherExchange.deployment, operator, null)) {
+            assertThat(history.findStartSnapshot().map(StoredSnapshot::getEpoch))
+                    .hasValue(4L);
+        }
+    }
+
+    @Test
+    void refusesASourceWhoseRestoreWroteNoHistoryFile() throws IOException {
+        restoreOperators(exchange.deployment);
+        Files.delete(exchange.deployment.directory().resolve(ExchangeHistory.FILE_NAME));
+        assertThatThrownBy(() -> DataLocation.resolveSource(exchange.deployment, source.name()))
+                .hasMessageContaining("partial copy");
+    }
+
+    @Test
+    void keepsAGatewayThatAlreadyHasTheNewHistory() throws IOException {
+        restoreOperators(exchange.deployment);
+        Path watermark = exchange.deployment.getDataDirectory("gateway-0").resolve("watermark.json");
+        Files.writeString(watermark, "{}");
+        restoreOperators(exchange.deployment);
+        assertThat(watermark).exists();
+    }
+
+    /** Makes the changes of {@code lucerna restore operator-1-0 --accept-loss --id 0 --history-id 7}. */
+    private static void restoreOperators(Deployment deployment) {
+        try (var transaction = new RestoreTransaction(deployment)) {
+            transaction.finishRestore(PendingRestore.findRestore(deployment).orElseGet(() -> {
+                new RestoreStager(deployment, transaction, HISTORY.historyId())
+                        .stageServers(
+                                DataLocation.resolveSource(deployment, "operator-1-0"), List.of(0), 3, null, null);
+                return transaction.commitRestore("operator-1-0", "first\n\"second\" \\", HISTORY);
+            }));
+        }
+    }
+
+    private static void assertWholeOrRefused(Deployment deployment) {
+        if (PendingRestore.findRestore(deployment).isPresent()) {
+            assertThatThrownBy(() -> DataLocation.resolveSource(deployment, "operator-1-0"))
+                    .hasMessageContaining("has not finished");
+            assertThatThrownBy(() -> OperatorVolumes.claimVolumes(deployment, 1, 0))
+                    .hasMessageContaining("has not finished");
+        } else if (ExchangeHistory.loadHistory(deployment).equals(HISTORY)) {
+            assertRestored(deployment);
+        } else {
+            assertWholeSource(deployment, DataLocation.resolveSource(deployment, "operator-1-0"));
+            assertThat(deployment.getDataDirectory("gateway-0").resolve("watermark.json"))
+                    .exists();
+        }
+    }
+
+    private static void assertRestored(Deployment deployment) {
+        assertThat(ExchangeHistory.loadHistory(deployment)).isEqualTo(HISTORY);
+        DataLocation operator = DataLocation.resolveSource(deployment, "operator-1-0");
+        assertWholeSource(deployment, operator);
+        for (Path owned : List.of(operator.logDirectory(), operator.snapshotDirectory())) {
+            assertThat(DirectoryOwner.findOwner(owned).map(DirectoryOwner::historyId))
+                    .hasValue(HISTORY.historyId());
+        }
+        Path gateway = deployment.getDataDirectory("gateway-0");
+        assertThat(gateway.resolve("watermark.json")).doesNotExist();
+        assertThat(RestoredGateway.findMarker(gateway)).hasValue(new RestoredGateway(1, 1));
+
+        Path logDirectory = deployment.getDataDirectory("operator-1-0");
+        assertThat(logDirectory.resolve("registry-receipt.json")).exists();
+        Path archiveName = Directories.listChildren(logDirectory).stream()
+                .map(Path::getFileName)
+                .filter(name -> name.toString().startsWith("before-restore-"))
+                .findFirst()
+                .orElseThrow();
+        assertWholeSource(
+                deployment,
+                new DataLocation(
+                        "replaced",
+                        1,
+                        logDirectory.resolve(archiveName),
+                        deployment.getSnapshotDirectory("operator-1-0").resolve(archiveName)));
+    }
+
+    private static void assertWholeSource(Deployment deployment, DataLocation location) {
+        assertThat(RecordedExchange.listPositions(location)).isEqualTo(POSITIONS);
+        assertThat(location.snapshotDirectory().resolve("epoch-0000000003.chunks"))
+                .isNotEmptyFile();
+        try (var history = new RecordedHistory(deployment, location, null)) {
+            assertThat(history.findStartSnapshot().map(StoredSnapshot::getEpoch))
+                    .hasValue(3L);
+        }
+    }
+
+    private Deployment copyDeployment(Path target) throws IOException {
+        Path original = exchange.deployment.directory();
+        try (Stream<Path> paths = Files.walk(original)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(original.relativize(path)));
+            }
+        }
+        return new Deployment(target, exchange.deployment.exchange());
+    }
+}
