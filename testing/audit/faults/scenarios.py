@@ -15,8 +15,8 @@ from audit.faults.sampling import ShuffledCycle
 
 _NOTIFICATION_LIMIT_S = 1.0
 _FAILOVER_LIMIT_S = 1.0
-_HANDOVER_GAP_LIMIT_S = 0.5
-_HANDOVER_LIMIT_S = 2.0
+_LEADERSHIP_TRANSFER_GAP_LIMIT_S = 0.5
+_LEADERSHIP_TRANSFER_LIMIT_S = 2.0
 
 
 class Scenarios:
@@ -119,7 +119,7 @@ class Scenarios:
             self.check_acknowledgment_gap("P8", start_s, _FAILOVER_LIMIT_S)
 
     async def degrade_leader(self) -> None:
-        """P8: a leader that keeps its majority, but serves clients badly, must hand over."""
+        """P8: a leader that keeps its majority, but serves clients badly, must transfer leadership."""
         injector = self.injector
         faults: list[Fault] = [
             injector.isolate_from_gateways,
@@ -136,11 +136,11 @@ class Scenarios:
                     while "LEADER" not in [(await server.fetch_status()).get("role") for server in followers]:
                         await asyncio.sleep(0.05)
                 duration_s = time.monotonic() - start_s
-                self._history.log_event(f"  handover after duration_ms={duration_s * 1000:.0f}")
-                if self._context.checks_timing and duration_s > _HANDOVER_LIMIT_S:
+                self._history.log_event(f"  leadership transfer after duration_ms={duration_s * 1000:.0f}")
+                if self._context.checks_timing and duration_s > _LEADERSHIP_TRANSFER_LIMIT_S:
                     self._history.report_violation("P8", f"a degraded leader was kept for duration_s={duration_s:.3f}")
-                await self._context.wait_for_acknowledgment("after a handover")
-                self.check_acknowledgment_gap("P8", start_s, _HANDOVER_GAP_LIMIT_S)
+                await self._context.wait_for_acknowledgment("after a leadership transfer")
+                self.check_acknowledgment_gap("P8", start_s, _LEADERSHIP_TRANSFER_GAP_LIMIT_S)
                 async with self._context.require_completion("P8", f"an unhealthy server={leader.name}"):
                     while fault == injector.isolate_from_gateways and await leader.is_healthy():
                         await asyncio.sleep(0.1)

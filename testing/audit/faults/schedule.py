@@ -26,7 +26,7 @@ SCENARIO_WEIGHTS = {
     "degrade_all_operators": 1,
     "upgrade_cluster": 2,
 }
-# Even the shortest run has a failover, a handover and an upgrade.
+# Even the shortest run has a failover, a leadership transfer and an upgrade.
 _FIRST_SCENARIOS = ("isolate_leader_with_gateway", "degrade_leader", "upgrade_cluster")
 
 

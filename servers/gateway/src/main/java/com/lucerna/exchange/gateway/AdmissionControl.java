@@ -103,7 +103,7 @@ final class AdmissionControl {
         return cluster.getLeaderSilenceNs() >= holdTimeoutNs;
     }
 
-    /** Returns the refusal for what has waited too long. A congested link or a handover is no lost majority. */
+    /** Returns the refusal for what has waited too long. A congested link or a leadership transfer is no lost majority. */
     RefusalReason getNoLeaderReason() {
         return cluster.getMajoritySilenceNs() < holdTimeoutNs / 2
                 ? RefusalReason.OVERLOADED

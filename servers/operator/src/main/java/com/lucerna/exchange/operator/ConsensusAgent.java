@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.RaftRole;
-import com.lucerna.exchange.operator.leadership.FitnessMonitor;
+import com.lucerna.exchange.operator.leadership.NodeHealthMonitor;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -10,7 +10,7 @@ import org.agrona.concurrent.Agent;
 
 /** The duty cycle of the thread that owns Raft, the log, and the peer and order ports. It orders its parts' work. */
 final class ConsensusAgent implements Agent {
-    private static final long LINK_CHECK_INTERVAL_NS = FitnessMonitor.SAMPLE_INTERVAL_NS;
+    private static final long LINK_CHECK_INTERVAL_NS = NodeHealthMonitor.SAMPLE_INTERVAL_NS;
     private static final long HOUSEKEEPING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ConsensusParts parts;
@@ -55,7 +55,7 @@ final class ConsensusAgent implements Agent {
             reportUpdater.run();
         }
 
-        workCount += parts.candidates.serveCandidates(
+        workCount += parts.standbys.serveStandbys(
                 nowNs, parts.raft.isRecovered(), parts.raft.getRole() == RaftRole.LEADER, isHandoffUnderWay());
         if (nowNs - nextLinkCheckNs >= 0) {
             runTimers(nowNs);
@@ -106,7 +106,7 @@ final class ConsensusAgent implements Agent {
         parts.electability.checkGateways(nowNs);
         parts.stateMonitor.sampleState(nowNs);
         parts.replica.getSnapshotAligner().releaseSnapshotIfDue(nowNs);
-        parts.fitness.sampleFitness(!parts.logSpace.isClosedToNewOrders(), nowNs);
+        parts.health.sampleHealth(!parts.logSpace.isClosedToNewOrders(), nowNs);
         parts.peerProtocol.sendStatusIfDue(nowNs);
         parts.commitSender.sendCommitIfDue(nowNs);
         if (parts.importer != null) {

@@ -9,15 +9,15 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.PrefetchHints;
-import com.lucerna.exchange.operator.handoff.CandidateHealth;
-import com.lucerna.exchange.operator.handoff.CandidateLinks;
 import com.lucerna.exchange.operator.handoff.CommitSender;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.LogImporter;
-import com.lucerna.exchange.operator.leadership.FitnessMonitor;
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.handoff.StandbyHealth;
+import com.lucerna.exchange.operator.handoff.StandbyLinks;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
+import com.lucerna.exchange.operator.leadership.NodeHealthMonitor;
 import com.lucerna.exchange.operator.leadership.PeerMajority;
-import com.lucerna.exchange.operator.leadership.RegistryReach;
+import com.lucerna.exchange.operator.leadership.RegistryReachability;
 import com.lucerna.exchange.operator.link.PeerLinks;
 import com.lucerna.exchange.operator.replica.BackfillServer;
 import com.lucerna.exchange.operator.replica.CatchUpPlanner;
@@ -60,10 +60,10 @@ final class ConsensusParts {
     final LogSpace logSpace;
     final ClusterLogSpace clusterLogSpace;
     final OrderPort orderPort;
-    final CandidateLinks candidates;
+    final StandbyLinks standbys;
     final HandoffCoordinator coordinator;
     final @Nullable LogImporter importer;
-    final CandidateHealth candidateHealth;
+    final StandbyHealth standbyHealth;
     final CommitSender commitSender;
     final SnapshotService snapshots;
     final Network network;
@@ -81,9 +81,9 @@ final class ConsensusParts {
     final RaftEvents raftEvents;
     final StateMonitor stateMonitor;
     final Electability electability;
-    final GatewayReach gateways;
-    final FitnessMonitor fitness;
-    final RegistryReach registryReach;
+    final GatewayReachability gateways;
+    final NodeHealthMonitor health;
+    final RegistryReachability registryReachability;
     final PeerMajority peerMajority;
     final LogPruner pruner;
     final StatusPublisher status;
@@ -110,11 +110,11 @@ final class ConsensusParts {
         logSpace = operatorLog.space();
         logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), runtime.epochClock(), clock);
         replica = new Replica(spec, log, pipeline, snapshots, runtime.getWaker(AgentRole.ENGINE));
-        gateways = new GatewayReach(spec.listShardIds().size(), spec.getElectionTimeoutNs(), clock);
-        candidates = new CandidateLinks(spec, log, replica, gateways, logClock, clock);
+        gateways = new GatewayReachability(spec.listShardIds().size(), spec.getElectionTimeoutNs(), clock);
+        standbys = new StandbyLinks(spec, log, replica, gateways, logClock, clock);
         peerProtocol = new PeerProtocol(spec, this);
         raftEvents = new RaftEvents(spec, this);
-        peers = new PeerLinks(spec, network, clock, peerProtocol, candidates);
+        peers = new PeerLinks(spec, network, clock, peerProtocol, standbys);
         var raftConfig = new RaftConfig(
                 spec.operatorId(),
                 spec.getOperatorCount(),
@@ -133,20 +133,20 @@ final class ConsensusParts {
                         OperatorNode.SIGNATURE_VERIFIER,
                         spec.cluster().rulesVersion()),
                 engineDecorator,
-                candidates.getArchivePin()::isUnarchived);
+                standbys.getArchivePin()::isUnarchived);
         backfill = new LogBackfill(log, peers, restorer.getPeerLogs(), clock);
         backfillServer = new BackfillServer(spec.getOperatorCount(), raft, log, peers);
         replica.setBackfill(backfill);
         appender = new LogAppender(spec, raft, replica, runtime.metrics());
-        coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
+        coordinator = new HandoffCoordinator(settings, raft, replica, appender, standbys, registry, snapshots, clock);
         clusterLogSpace = new ClusterLogSpace(spec, raft, appender, logSpace);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, clusterLogSpace);
         witnesses = new CommitWitnesses(spec, raft, log, replica);
-        catchUp =
-                new CatchUpPlanner(spec, raft, replica, restorer, snapshots, candidates.getArchivePin()::isUnarchived);
+        catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots, standbys.getArchivePin()::isUnarchived);
         peerMajority = new PeerMajority(spec.getOperatorCount());
-        registryReach = new RegistryReach(spec.getOperatorCount(), registry::getPollCount);
-        fitness = new FitnessMonitor(spec, raft, gateways, registryReach, appender::getDoneBytes, clock.nanoTime());
+        registryReachability = new RegistryReachability(spec.getOperatorCount(), registry::getPollCount);
+        health = new NodeHealthMonitor(
+                spec, raft, gateways, registryReachability, appender::getDoneBytes, clock.nanoTime());
         orderPort = new OrderPort(
                 spec,
                 raft,
@@ -154,9 +154,9 @@ final class ConsensusParts {
                 witnesses,
                 gateways,
                 coordinator::requestAbort,
-                candidates.getArchivePin()::declareArchivesLost,
+                standbys.getArchivePin()::declareArchivesLost,
                 clock.nanoTime());
-        candidateHealth = new CandidateHealth(
+        standbyHealth = new StandbyHealth(
                 spec,
                 raft,
                 replica,
@@ -178,10 +178,10 @@ final class ConsensusParts {
                         appender,
                         snapshots,
                         gateways,
-                        candidateHealth,
+                        standbyHealth,
                         orderPort,
-                        candidates.getArchivePin());
-        commitSender = new CommitSender(spec, signingKey, raft, replica, witnesses, candidates, orderPort);
+                        standbys.getArchivePin());
+        commitSender = new CommitSender(spec, signingKey, raft, replica, witnesses, standbys, orderPort);
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));
         stateMonitor = new StateMonitor(spec, raft, replica, clock.nanoTime());

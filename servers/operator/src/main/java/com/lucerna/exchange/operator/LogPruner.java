@@ -37,10 +37,10 @@ final class LogPruner {
                 Math.min(status.prunableIndex(), parts.replica.getProgress().getVerifiedIndex());
         // The source cluster keeps what a standby has imported, so that pin lasts only while space does.
         if (!parts.replica.isLoaded() || parts.replica.getControlEntries().isActivated()) {
-            index = Math.min(index, parts.candidates.getArchivePin().getPrunableIndex());
+            index = Math.min(index, parts.standbys.getArchivePin().getPrunableIndex());
         }
         if (!parts.logSpace.isClosedToPins()) {
-            if (parts.candidates.isPinning(status.certifiedEpoch())) {
+            if (parts.standbys.isPinning(status.certifiedEpoch())) {
                 return;
             }
             for (int peerId = 0;

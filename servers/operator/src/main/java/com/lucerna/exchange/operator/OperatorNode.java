@@ -157,7 +157,7 @@ public final class OperatorNode {
     }
 
     public ArchivePin getArchivePin() {
-        return consensus.candidates.getArchivePin();
+        return consensus.standbys.getArchivePin();
     }
 
     /** Hands leadership to another operator before a planned stop. Any thread may call it. */

@@ -84,9 +84,9 @@ final class OperatorReporter {
                 consensus.orderPort.getConnectedShardCount(),
                 consensus.logClock.getClockOffsetMs(),
                 new OperatorReport.Service(
-                        consensus.fitness.isConnected(),
+                        consensus.health.isConnected(),
                         consensus.gateways.getReachedCount(),
-                        TimeUnit.NANOSECONDS.toMicros(consensus.fitness.getServiceDelayNs()),
+                        TimeUnit.NANOSECONDS.toMicros(consensus.health.getServiceDelayNs()),
                         raft.getLeaderChangeReason(),
                         consensus.peerMajority.hasMajority(consensus.clock.nanoTime())),
                 describeLog(),
@@ -116,8 +116,8 @@ final class OperatorReporter {
         return new OperatorReport.Execution(
                 replica.isLoaded(),
                 replica.getSubmittedState().getRulesVersion(),
-                replica.getHasher().getOutlook().getPosition(),
-                replica.getHasher().getOutlook().getTimeMs(),
+                replica.getHasher().getEngineStatus().getPosition(),
+                replica.getHasher().getEngineStatus().getTimeMs(),
                 feed.getExecutedRequestCount(),
                 requestsPerSecond,
                 engine.getStateBytes(),
@@ -125,8 +125,8 @@ final class OperatorReporter {
                 engine.getMaxCheckpointStallNs(),
                 replica.getEpochMeter().getStartTimeMs(),
                 replica.getHasher()
-                        .getOutlook()
-                        .getNextEpochEndMs(replica.getHasher().getOutlook().getTimeMs()),
+                        .getEngineStatus()
+                        .getNextEpochEndMs(replica.getHasher().getEngineStatus().getTimeMs()),
                 consensus.restorer.getDivergenceCount(),
                 consensus.verifier.listDisagreeingOperators());
     }
@@ -135,7 +135,7 @@ final class OperatorReporter {
         ClusterState state = replica.getSubmittedState();
         long handoffEpoch = state.getPlan().handoffEpoch();
         long registeredEpoch = consensus.snapshots.getStatus().registeredEpoch();
-        boolean isSuccessorActive = consensus.candidates.getActiveSuccessor() >= state.getGeneration();
+        boolean isSuccessorActive = consensus.standbys.getActiveSuccessor() >= state.getGeneration();
         boolean isImporting =
                 consensus.importer != null && !replica.getControlEntries().isActivated();
         return new OperatorReport.Handoff(
@@ -155,10 +155,10 @@ final class OperatorReporter {
                                 && registeredEpoch >= handoffEpoch - 1),
                 replica.getControlEntries().isActivated()
                         && replica.getControlEntries().isRetired()
-                        && consensus.candidates.getArchivePin().mayLackEntries(state.getPosition()),
-                isImporting && consensus.candidateHealth.hasDiverged(),
-                isImporting ? consensus.candidateHealth.listBlockingDefects() : List.of(),
-                consensus.candidates.listUnusableGenerations());
+                        && consensus.standbys.getArchivePin().mayLackEntries(state.getPosition()),
+                isImporting && consensus.standbyHealth.hasDiverged(),
+                isImporting ? consensus.standbyHealth.listBlockingDefects() : List.of(),
+                consensus.standbys.listUnusableGenerations());
     }
 
     private List<String> listAlarms() {
@@ -203,7 +203,7 @@ final class OperatorReporter {
         }
         if (raft.isRecovered()) {
             // No archive reports to an operator that recovers.
-            consensus.candidates.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
+            consensus.standbys.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
         }
         if (consensus.logSpace.isAlarmDue()) {
             alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " of budgetBytes="
@@ -213,7 +213,7 @@ final class OperatorReporter {
             alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());
         }
         if (!replica.getControlEntries().isRetired()) {
-            consensus.fitness.addAlarms(alarms);
+            consensus.health.addAlarms(alarms);
         }
         if (raft.getRole() == RaftRole.LEADER && !replica.getControlEntries().isRetired()) {
             addLeaderAlarms(alarms);

@@ -4,7 +4,7 @@ import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.handoff.CompleteArchives;
-import com.lucerna.exchange.operator.leadership.Fitness;
+import com.lucerna.exchange.operator.leadership.NodeHealth;
 import com.lucerna.exchange.operator.link.LinkProbe;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.SnapshotAligner;
@@ -57,11 +57,11 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     private void sendPeerStatus(int peerId) {
-        Fitness fitness = parts.fitness.describeFitness(parts.electability.isElectable()
+        NodeHealth health = parts.health.describeHealth(parts.electability.isElectable()
                 && parts.raft.isRecovered()
                 && parts.raft.hasLiveLeader()
                 && !parts.logSpace.isClosedToPins());
-        ArchivePin.Status archives = parts.candidates.getArchivePin().getStatus();
+        ArchivePin.Status archives = parts.standbys.getArchivePin().getStatus();
         parts.peers
                 .beginMessage(peerStatusEncoder)
                 .timeMs(parts.logClock.getConfirmedTimeMs())
@@ -70,7 +70,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .majorityTimeMs(parts.logClock.getMajorityTimeMs())
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
-                .defectMask(parts.importer == null ? 0 : parts.candidateHealth.getOwnMask(parts.clock.nanoTime()))
+                .defectMask(parts.importer == null ? 0 : parts.standbyHealth.getOwnMask(parts.clock.nanoTime()))
                 .hasState(FrameWriter.toFlag(parts.replica.isLoaded()))
                 .requiredSnapshotIndex(parts.restorer.getRequiredSnapshotIndex())
                 .logFreeBytes(parts.logSpace.getFreeBytes())
@@ -79,8 +79,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                         parts.replica.isLoaded() && !parts.snapshots.isVolumeFailing()
                                 ? parts.replica.getSnapshotAligner().getSkippedPosition()
                                 : SnapshotAligner.CANNOT_SIGN)
-                .canLead(FrameWriter.toFlag(fitness.canLead()))
-                .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
+                .canLead(FrameWriter.toFlag(health.canLead()))
+                .probeId(parts.health.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .archiveMode(archives.coverage().mode())
                 .archiveFirstPosition(archives.coverage().archives().firstPosition())
                 .archiveContinuousPosition(archives.coverage().archives().continuousPosition())
@@ -91,10 +91,10 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .lastLogIndex(parts.log.getLastIndex())
                 .baseLogIndex(parts.log.getBaseIndex())
                 .unusableMask(getUnusableMask())
-                .isRegistryReached(FrameWriter.toFlag(parts.registryReach.isReached()))
-                .reachedShardCount(fitness.reachedShardCount())
-                .serviceDelayNs(fitness.serviceDelayNs())
-                .failedDelayNs(fitness.failedDelayNs());
+                .isRegistryReached(FrameWriter.toFlag(parts.registryReachability.isReached()))
+                .reachedShardCount(health.reachedShardCount())
+                .serviceDelayNs(health.serviceDelayNs())
+                .failedDelayNs(health.failedDelayNs());
         parts.witnesses.encodeEntries(peerStatusEncoder);
         parts.peers.sendMessage(peerId, peerStatusEncoder);
     }
@@ -112,7 +112,7 @@ final class PeerProtocol implements OperatorLink.Handler {
 
     @Override
     public void onOpened(int peerId, Link link) {
-        parts.fitness.resetPeer(peerId);
+        parts.health.resetPeer(peerId);
         sendPeerStatus(peerId);
         parts.verifier.resetPeer(peerId);
         parts.catchUp.resetPeer(peerId);
@@ -129,7 +129,7 @@ final class PeerProtocol implements OperatorLink.Handler {
             case OutputHashDecoder.TEMPLATE_ID -> parts.verifier.onOutputHash(peerId, frame.decode(hashDecoder));
             case PeerStatusDecoder.TEMPLATE_ID -> applyPeerStatus(peerId, frame.decode(statusDecoder));
             case ProbeReplyDecoder.TEMPLATE_ID ->
-                parts.fitness
+                parts.health
                         .getProbe(peerId)
                         .recordReply(frame.decode(probeDecoder).probeId(), parts.clock.nanoTime());
             case HashTieDecoder.TEMPLATE_ID -> parts.verifier.onHashTie(peerId, frame.decode(new HashTieDecoder()));
@@ -144,7 +144,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
-        parts.candidates
+        parts.standbys
                 .getArchivePin()
                 .recordPeerStatus(new ArchivePin.Status(
                         new ArchivePin.Coverage(
@@ -168,9 +168,9 @@ final class PeerProtocol implements OperatorLink.Handler {
             LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());
             parts.coordinator.requestEpochEnd();
         }
-        parts.fitness.recordPeerFitness(
+        parts.health.recordPeerHealth(
                 peerId,
-                new Fitness(
+                new NodeHealth(
                         status.canLead() == Flag.YES,
                         status.reachedShardCount(),
                         status.serviceDelayNs(),
@@ -182,8 +182,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                 status.heldIndex(),
                 parts.clusterLogSpace.isPeerClosedToNewOrders(peerId) && !parts.logSpace.isClosedToNewOrders(),
                 parts.clock.nanoTime());
-        parts.registryReach.recordPeerReach(peerId, status.isRegistryReached() == Flag.YES);
-        parts.candidateHealth.recordPeerMask(peerId, status.defectMask());
+        parts.registryReachability.recordPeerReachability(peerId, status.isRegistryReached() == Flag.YES);
+        parts.standbyHealth.recordPeerMask(peerId, status.defectMask());
         if (status.probeId() != 0) {
             parts.peers.sendMessage(
                     peerId, parts.peers.beginMessage(probeEncoder).probeId(status.probeId()));
@@ -193,7 +193,7 @@ final class PeerProtocol implements OperatorLink.Handler {
 
     /** A link keeps its order, so the peer wrote the status after it had answered the last probe whose reply is here. */
     private void recordPeerTime(int peerId, PeerStatusDecoder status) {
-        LinkProbe probe = parts.fitness.getProbe(peerId);
+        LinkProbe probe = parts.health.getProbe(peerId);
         if (probe.hasReply()) {
             long maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
             parts.logClock.recordMajorityTime(peerId, status.majorityTimeMs(), maxAgeMs);
@@ -218,8 +218,8 @@ final class PeerProtocol implements OperatorLink.Handler {
 
     @Override
     public void onClosed(int peerId) {
-        parts.fitness.resetPeer(peerId);
-        parts.candidateHealth.resetPeer(peerId);
+        parts.health.resetPeer(peerId);
+        parts.standbyHealth.resetPeer(peerId);
         parts.peerMajority.resetPeer(peerId);
         parts.raft.onLinkClosed(peerId);
         parts.clusterLogSpace.resetPeer(peerId, parts.clock.nanoTime());

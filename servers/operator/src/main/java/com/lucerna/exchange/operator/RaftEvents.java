@@ -61,7 +61,7 @@ final class RaftEvents implements RaftListener {
 
     @Override
     public void onLogTruncated(long firstRemovedIndex, boolean wasCommitted) {
-        parts.candidates.getArchivePin().recordTruncation(firstRemovedIndex);
+        parts.standbys.getArchivePin().recordTruncation(firstRemovedIndex);
         if (parts.replica.getProgress().getSubmittedIndex() >= firstRemovedIndex) {
             parts.restorer.requestRestore(
                     0,

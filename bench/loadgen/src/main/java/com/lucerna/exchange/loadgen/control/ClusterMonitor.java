@@ -24,7 +24,7 @@ final class ClusterMonitor {
     private final RunContext context;
     private final LocalCluster cluster;
     private final Map<Node, Long> savedEpochs = new HashMap<>();
-    private final Map<Integer, Candidate> candidatesByGeneration = new HashMap<>();
+    private final Map<Integer, Candidate> standbysByGeneration = new HashMap<>();
     private final Set<Long> committedHandoffEpochs = ConcurrentHashMap.newKeySet();
     private volatile Map<Node, OperatorReport> reports = Map.of();
     private volatile double reportsSeconds = Double.NEGATIVE_INFINITY;
@@ -84,7 +84,7 @@ final class ClusterMonitor {
 
     /** Returns the generation of the newest candidate, or the active one if there is none. */
     synchronized int getNewestRunningGeneration() {
-        return candidatesByGeneration.keySet().stream().reduce(activeGeneration, Math::max);
+        return standbysByGeneration.keySet().stream().reduce(activeGeneration, Math::max);
     }
 
     Map<Node, OperatorReport> getReports() {
@@ -107,15 +107,15 @@ final class ClusterMonitor {
     }
 
     /** Starts to time a candidate. One that is started by other means is timed from its first report. */
-    synchronized void addCandidate(int generation, double startSeconds, boolean isExpectedToCatchUp) {
+    synchronized void addStandby(int generation, double startSeconds, boolean isExpectedToCatchUp) {
         var candidate = new Candidate();
         candidate.startSeconds = startSeconds;
         candidate.isExpectedToCatchUp = isExpectedToCatchUp;
-        candidatesByGeneration.put(generation, candidate);
+        standbysByGeneration.put(generation, candidate);
     }
 
-    synchronized void removeCandidate(int generation) {
-        Candidate candidate = candidatesByGeneration.remove(generation);
+    synchronized void removeStandby(int generation) {
+        Candidate candidate = standbysByGeneration.remove(generation);
         if (candidate == null) {
             return;
         }
@@ -142,7 +142,7 @@ final class ClusterMonitor {
     }
 
     synchronized void finishMonitoring() {
-        List.copyOf(candidatesByGeneration.keySet()).forEach(this::removeCandidate);
+        List.copyOf(standbysByGeneration.keySet()).forEach(this::removeStandby);
     }
 
     private void readReports() {
@@ -223,16 +223,16 @@ final class ClusterMonitor {
         if (generation > activeGeneration) {
             activeGeneration = generation;
             context.observeValue(Metric.HANDOFF_COMPLETED, 1);
-            removeCandidate(generation);
+            removeStandby(generation);
         }
     }
 
     /** A cluster is as far as the operator that completes its majority. */
     private void followCandidate(int generation) {
-        if (!candidatesByGeneration.containsKey(generation)) {
-            addCandidate(generation, reportsSeconds, true);
+        if (!standbysByGeneration.containsKey(generation)) {
+            addStandby(generation, reportsSeconds, true);
         }
-        Candidate candidate = Objects.requireNonNull(candidatesByGeneration.get(generation));
+        Candidate candidate = Objects.requireNonNull(standbysByGeneration.get(generation));
         OperatorReport median = listReports(generation)
                 .sorted(Comparator.comparingLong(report -> -report.execution().timeMs()))
                 .skip(context.deployment().loadCluster(generation).operators().size() / 2)

@@ -117,7 +117,7 @@ public final class Controller implements AutoCloseable {
         systemBalances.subtractSurplus(readSystemAccounts());
         if (testbed.access() != Testbed.Access.REMOTE
                 && !workload.listActions(Event.StartCandidate.class).isEmpty()) {
-            upgrades.prepareCandidate();
+            upgrades.prepareStandby();
         }
         setup.issueReaderKeys();
     }
@@ -198,8 +198,8 @@ public final class Controller implements AutoCloseable {
         switch (event.action()) {
             case Event.KillGateway kill -> faults.killGateway(event.atSeconds(), kill);
             case Event.Funding funding -> settleFunding(funding.rateBps());
-            case Event.StartCandidate start -> upgrades.startCandidate(start);
-            case Event.StopCandidate _ -> upgrades.stopCandidate();
+            case Event.StartCandidate start -> upgrades.startStandby(start);
+            case Event.StopCandidate _ -> upgrades.stopStandby();
             case Event.RequestHandoff request -> upgrades.requestHandoff(request);
             case Event.OldClusterCheckpoint checkpoint ->
                 registryMonitor.submitOldClusterCheckpoint(checkpoint.epoch());

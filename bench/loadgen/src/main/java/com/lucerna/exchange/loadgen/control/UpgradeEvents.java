@@ -36,20 +36,20 @@ final class UpgradeEvents {
     }
 
     /** Creates the first candidate's keys and disks before the run, as new machines would have them. */
-    synchronized void prepareCandidate() {
-        preparedGeneration = createCandidate();
+    synchronized void prepareStandby() {
+        preparedGeneration = createStandby();
     }
 
-    synchronized void startCandidate(Event.StartCandidate event) {
+    synchronized void startStandby(Event.StartCandidate event) {
         long fromEpoch = monitor.convertEpoch(event.fromEpoch());
         if (!Waits.pollUntil(CHECKPOINT_TIMEOUT, () -> registry.getLatestEpoch() >= fromEpoch)) {
             context.observations()
                     .addMissedExpectation("start_candidate: from_epoch=" + event.fromEpoch() + " was not registered");
             return;
         }
-        int generation = preparedGeneration != 0 ? preparedGeneration : createCandidate();
+        int generation = preparedGeneration != 0 ? preparedGeneration : createStandby();
         preparedGeneration = 0;
-        monitor.addCandidate(generation, context.clock().getRunSeconds(), !event.isDivergent());
+        monitor.addStandby(generation, context.clock().getRunSeconds(), !event.isDivergent());
         cluster.startGeneration(
                 generation,
                 event.isDivergent()
@@ -57,7 +57,7 @@ final class UpgradeEvents {
                         : JavaLauncher.forThisBuild());
     }
 
-    synchronized void stopCandidate() {
+    synchronized void stopStandby() {
         int generation = monitor.getNewestRunningGeneration();
         if (generation == monitor.getActiveGeneration()) {
             context.observations().addMissedExpectation("stop_candidate: there is no candidate");
@@ -69,7 +69,7 @@ final class UpgradeEvents {
             upgrade.abort();
         }
         upgrade.retire(generation);
-        monitor.removeCandidate(generation);
+        monitor.removeStandby(generation);
     }
 
     synchronized void requestHandoff(Event.RequestHandoff event) {
@@ -118,11 +118,11 @@ final class UpgradeEvents {
         }
     }
 
-    private int createCandidate() {
+    private int createStandby() {
         List<String> hosts =
                 Collections.nCopies(context.getWorkload().cluster().operatorCount(), DeploymentPlan.LOOPBACK);
         int rulesVersion =
                 context.deployment().loadCluster(upgrade.findActiveGeneration()).rulesVersion();
-        return upgrade.createCandidate(hosts, rulesVersion).generation();
+        return upgrade.createStandby(hosts, rulesVersion).generation();
     }
 }

@@ -96,9 +96,9 @@ public final class ClusterState {
         return entry.getPosition() > position + 1 && entry.getGeneration() >= generation;
     }
 
-    /** Returns whether an ANNOUNCE entry with {@code candidate} would take effect. */
-    public boolean canAnnounce(HandoffPlan candidate) {
-        return !phase.isPending() && candidate.generation() > generation && !isAborted(candidate.announcementId());
+    /** Returns whether an ANNOUNCE entry with {@code standby} would take effect. */
+    public boolean canAnnounce(HandoffPlan standby) {
+        return !phase.isPending() && standby.generation() > generation && !isAborted(standby.announcementId());
     }
 
     public boolean isAborted(long announcementId) {

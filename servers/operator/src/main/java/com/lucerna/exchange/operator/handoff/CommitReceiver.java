@@ -29,7 +29,7 @@ final class CommitReceiver {
     private final ClusterConfig sourceCluster;
     private final LogAppender appender;
     private final OrderPort orderPort;
-    private final CandidateReporter reporter;
+    private final StandbyReporter reporter;
     private final FrameWriter writer = new FrameWriter();
     private final UnsafeBuffer commitBuffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + Long.BYTES]);
     private final LogEntry commit = new LogEntry();
@@ -41,7 +41,7 @@ final class CommitReceiver {
             ClusterConfig sourceCluster,
             LogAppender appender,
             OrderPort orderPort,
-            CandidateReporter reporter) {
+            StandbyReporter reporter) {
         this.spec = spec;
         this.sourceCluster = sourceCluster;
         this.appender = appender;

@@ -28,7 +28,7 @@ public final class CommitSender {
     private final Replica replica;
     private final ControlEntries controlEntries;
     private final CommitWitnesses witnesses;
-    private final CandidateLinks candidates;
+    private final StandbyLinks standbys;
     private final OrderPort orderPort;
     private final FrameWriter writer = new FrameWriter();
     private final CommitProofEncoder proof = new CommitProofEncoder();
@@ -41,7 +41,7 @@ public final class CommitSender {
             RaftNode raft,
             Replica replica,
             CommitWitnesses witnesses,
-            CandidateLinks candidates,
+            StandbyLinks standbys,
             OrderPort orderPort) {
         this.spec = spec;
         this.key = key;
@@ -49,20 +49,20 @@ public final class CommitSender {
         this.replica = replica;
         this.controlEntries = replica.getControlEntries();
         this.witnesses = witnesses;
-        this.candidates = candidates;
+        this.standbys = standbys;
         this.orderPort = orderPort;
     }
 
     /** Call it periodically. */
     public void sendCommitIfDue(long nowNs) {
         ClusterState state = replica.getSubmittedState();
-        CandidateProgress witnessReport = candidates.pollWitnessReport();
+        StandbyProgress witnessReport = standbys.pollWitnessReport();
         if (state.getGeneration() <= spec.getGeneration()
                 || controlEntries.isSuccessorActive()
                 || !raft.isRecovered()
                 || !controlEntries.isPhaseVerified()) {
             dueNs = nowNs + DELAY_NS;
-            candidates.requestWitness(0, 0);
+            standbys.requestWitness(0, 0);
             return;
         }
         if (witnessReport != null) {
@@ -72,7 +72,7 @@ public final class CommitSender {
             return;
         }
         boolean isWitnessed = controlEntries.isPhaseFinal();
-        candidates.requestWitness(raft.getTerm(), isWitnessed ? 0 : witnesses.getNoticeIndex());
+        standbys.requestWitness(raft.getTerm(), isWitnessed ? 0 : witnesses.getNoticeIndex());
         if (isWitnessed) {
             dueNs = nowNs + RESEND_INTERVAL_NS;
             sendProof(state);

@@ -40,7 +40,7 @@ public final class HandoffCoordinator implements EpochEnder {
     private final OutputHasher hasher;
     private final ExecutionProgress progress;
     private final LogAppender appender;
-    private final CandidateLinks candidates;
+    private final StandbyLinks standbys;
     private final RegistryFeed registry;
     private final SnapshotService snapshots;
     private final NanoClock clock;
@@ -67,7 +67,7 @@ public final class HandoffCoordinator implements EpochEnder {
             RaftNode raft,
             Replica replica,
             LogAppender appender,
-            CandidateLinks candidates,
+            StandbyLinks standbys,
             RegistryFeed registry,
             SnapshotService snapshots,
             NanoClock clock) {
@@ -78,7 +78,7 @@ public final class HandoffCoordinator implements EpochEnder {
         this.hasher = replica.getHasher();
         this.progress = replica.getProgress();
         this.appender = appender;
-        this.candidates = candidates;
+        this.standbys = standbys;
         this.registry = registry;
         this.snapshots = snapshots;
         this.clock = clock;
@@ -116,8 +116,8 @@ public final class HandoffCoordinator implements EpochEnder {
     /** A green with slow syncs has a small lag just after each sync, so one sample does not show that it keeps up. */
     private void observeLag() {
         ClusterState state = replica.getSubmittedState();
-        CandidateProgress report =
-                state.getPhase() == HandoffPhase.ANNOUNCED ? candidates.findReadyReport(state.getPlan()) : null;
+        StandbyProgress report =
+                state.getPhase() == HandoffPhase.ANNOUNCED ? standbys.findReadyReport(state.getPlan()) : null;
         if (report != null && state.getTimeMs() - report.verifiedTimeMs >= settings.handoffMaxLagMs()) {
             unsteadyUntilMs = state.getTimeMs() + settings.handoffMaxLagMs() + STEADY_MARGIN_MS;
         }
@@ -127,7 +127,7 @@ public final class HandoffCoordinator implements EpochEnder {
         if (sealTerm != raft.getTerm()) {
             return appendAbort("the leader changed after SEAL");
         }
-        CandidateProgress report = candidates.findReadyReport(state.getPlan());
+        StandbyProgress report = standbys.findReadyReport(state.getPlan());
         if (report != null
                 && report.verifiedPosition == state.getPosition()
                 && progress.getVerifiedIndex() >= sealIndex
@@ -159,7 +159,7 @@ public final class HandoffCoordinator implements EpochEnder {
         return isLastEpoch()
                 && state.getEpoch() == replica.getSubmittedState().getEpoch()
                 && startMs > 0
-                && state.getTimeMs() >= hasher.getOutlook().getNextEpochEndMs(startMs);
+                && state.getTimeMs() >= hasher.getEngineStatus().getNextEpochEndMs(startMs);
     }
 
     /**
@@ -178,7 +178,7 @@ public final class HandoffCoordinator implements EpochEnder {
         long waitedMs = timeMs - postponementStartMs;
         long maxWaitMs = Math.min(
                 MAX_POSTPONEMENT_MS,
-                (hasher.getOutlook().getNextEpochEndMs(postponementStartMs) - postponementStartMs) / 2);
+                (hasher.getEngineStatus().getNextEpochEndMs(postponementStartMs) - postponementStartMs) / 2);
         return waitedMs < maxWaitMs
                 && (timeMs < unsteadyUntilMs
                         || getLagMs(timeMs)
@@ -211,8 +211,8 @@ public final class HandoffCoordinator implements EpochEnder {
 
     /** A report names the log time that green has reached, so an old report counts as lag. */
     private long getLagMs(long timeMs) {
-        CandidateProgress report =
-                candidates.findReadyReport(appender.getProjectedState().getPlan());
+        StandbyProgress report =
+                standbys.findReadyReport(appender.getProjectedState().getPlan());
         return report == null ? NO_REPORT : timeMs - report.verifiedTimeMs;
     }
 

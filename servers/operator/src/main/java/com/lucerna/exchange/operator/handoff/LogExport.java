@@ -14,12 +14,12 @@ import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.transport.Link;
 
-/** One stream of verified entries to the leader of a candidate cluster, each with the output hash expected after it. */
+/** One stream of verified entries to the leader of a standby cluster, each with the output hash expected after it. */
 final class LogExport implements AutoCloseable {
     private static final long NO_INDEX = -1;
     private static final int MAX_ENTRIES_PER_CYCLE = 1024;
     private static final int MAX_BYTES_PER_CYCLE = 64 << 10;
-    /** A candidate that has caught up syncs once for each frame, on disks that it may share with this cluster. */
+    /** A standby that has caught up syncs once for each frame, on disks that it may share with this cluster. */
     private static final long LIVE_INTERVAL_NS = 5_000_000;
 
     private final long streamId;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.ClusterConfig;
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -93,8 +93,8 @@ public final class LogImporter implements OperatorLink.Handler {
     private final OutputHasher hasher;
     private final StateRestorer restorer;
     private final LogAppender appender;
-    private final CandidateReporter reporter;
-    private final CandidateHealth health;
+    private final StandbyReporter reporter;
+    private final StandbyHealth health;
     private final CommitReceiver commitReceiver;
     private final SnapshotService snapshots;
     private final Source[] sources;
@@ -128,8 +128,8 @@ public final class LogImporter implements OperatorLink.Handler {
             StateRestorer restorer,
             LogAppender appender,
             SnapshotService snapshots,
-            GatewayReach gateways,
-            CandidateHealth health,
+            GatewayReachability gateways,
+            StandbyHealth health,
             OrderPort orderPort,
             ArchivePin archivePin) {
         this.archivePin = archivePin;
@@ -145,7 +145,7 @@ public final class LogImporter implements OperatorLink.Handler {
         this.snapshots = snapshots;
         announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
         this.health = health;
-        reporter = new CandidateReporter(spec, replica, health, appender, snapshots, gateways, clock.nanoTime());
+        reporter = new StandbyReporter(spec, replica, health, appender, snapshots, gateways, clock.nanoTime());
         commitReceiver = new CommitReceiver(spec, sourceCluster, appender, orderPort, reporter);
         orderPort.setHandoffFrameHandler(commitReceiver::onGatewayFrame);
         lastFullReachNs = clock.nanoTime() - REACH_REPORT_DELAY_NS;
@@ -176,7 +176,7 @@ public final class LogImporter implements OperatorLink.Handler {
                                 || snapshots.getStatus().registeredEpoch()
                                         >= state.getPlan().handoffEpoch()));
         if (!controlEntries.isActivated()) {
-            health.handOverIfUnfit(nowNs);
+            health.transferLeadershipIfUnhealthy(nowNs);
         }
         for (int id = 0; id < sources.length; id++) {
             OperatorLink connection = sources[id].connection;
@@ -347,7 +347,7 @@ public final class LogImporter implements OperatorLink.Handler {
     private long getKnownLagMs() {
         return sourceTimeMs == 0 || !replica.isLoaded()
                 ? -1
-                : Math.max(0, sourceTimeMs - hasher.getOutlook().getTimeMs());
+                : Math.max(0, sourceTimeMs - hasher.getEngineStatus().getTimeMs());
     }
 
     /** For the status: ignores shards that were reached a moment ago, as on a busy machine. */

@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a leader has served clients worse than another operator would for long enough to hand over. */
+/** Decides when a leader has served clients worse than another operator would for long enough to transfer leadership. */
 final class SuccessorChooser {
-    /** A decision to hand over. {@code reason} continues the sentence "leader id=N". */
+    /** A decision to transfer leadership. {@code reason} continues the sentence "leader id=N". */
     record Choice(int successorId, String reason) {}
 
     private final long timeoutNs;
@@ -46,9 +46,9 @@ final class SuccessorChooser {
 
     /** Takes the leader's comparison with its peers, {@code elapsedNs} after the previous one. */
     @Nullable
-    Choice chooseSuccessor(Fitness own, Fitness[] peers, long elapsedNs) {
+    Choice chooseSuccessor(NodeHealth own, NodeHealth[] peers, long elapsedNs) {
         int widerId = findBest(peers, peer -> reachesMore(peer, own));
-        Predicate<Fitness> isFaster =
+        Predicate<NodeHealth> isFaster =
                 peer -> isMuchSlower(own.serviceDelayNs() - surgeAllowanceNs, peer.serviceDelayNs())
                         && !isMuchSlower(peer.failedDelayNs(), peer.serviceDelayNs());
         int fasterId = findBest(peers, isFaster.and(peer -> peer.reachedShardCount() >= own.reachedShardCount()));
@@ -81,7 +81,7 @@ final class SuccessorChooser {
      * Every operator misses a failed gateway, but their reports of that are up to two status intervals apart. If the peer is
      * slow too, or was as the leader, this operator's silence is probably a stall of the kind that the peer has as well.
      */
-    private long getRequiredUnreachedNs(Fitness own, Fitness peer) {
+    private long getRequiredUnreachedNs(NodeHealth own, NodeHealth peer) {
         // A few silent connections may each be waiting for a retransmission.
         long retransmissionNs = 2 * own.reachedShardCount() > peer.reachedShardCount() ? 2 * timeoutNs : 0;
         return retransmissionNs
@@ -90,14 +90,14 @@ final class SuccessorChooser {
                 + 16 * Math.max(0, peer.getExpectedDelayNs() - timeoutNs / 4);
     }
 
-    /** The handover itself waits in the leader's queues, so it must start sooner the longer they are. */
-    private long getRequiredSlowNs(Fitness own, Fitness peer) {
+    /** The leadership transfer itself waits in the leader's queues, so it must start sooner the longer they are. */
+    private long getRequiredSlowNs(NodeHealth own, NodeHealth peer) {
         long excessNs = own.serviceDelayNs() - 2 * peer.getExpectedDelayNs() - timeoutNs;
         return Math.clamp(7 * timeoutNs - excessNs, 3 * timeoutNs, 7 * timeoutNs);
     }
 
-    /** An operator that has just handed over gets leadership back only for a large gain, or overload would rotate it. */
-    private static boolean reachesMore(Fitness peer, Fitness own) {
+    /** An operator that has just transferred leadership gets leadership back only for a large gain, or overload would rotate it. */
+    private static boolean reachesMore(NodeHealth peer, NodeHealth own) {
         return peer.reachedShardCount() > (peer.failedDelayNs() == 0 ? 1 : 2) * own.reachedShardCount();
     }
 
@@ -106,10 +106,10 @@ final class SuccessorChooser {
         return peerId == RaftNode.NO_NODE ? Math.max(0, totalNs - elapsedNs) : totalNs + Math.min(elapsedNs, timeoutNs);
     }
 
-    private static int findBest(Fitness[] peers, Predicate<Fitness> isEligible) {
+    private static int findBest(NodeHealth[] peers, Predicate<NodeHealth> isEligible) {
         int bestId = RaftNode.NO_NODE;
         for (int peerId = 0; peerId < peers.length; peerId++) {
-            Fitness peer = peers[peerId];
+            NodeHealth peer = peers[peerId];
             if (peer.canLead()
                     && isEligible.test(peer)
                     && (bestId == RaftNode.NO_NODE || isBetter(peer, peers[bestId]))) {
@@ -119,7 +119,7 @@ final class SuccessorChooser {
         return bestId;
     }
 
-    private static boolean isBetter(Fitness first, Fitness second) {
+    private static boolean isBetter(NodeHealth first, NodeHealth second) {
         return first.reachedShardCount() == second.reachedShardCount()
                 ? first.getExpectedDelayNs() < second.getExpectedDelayNs()
                 : first.reachedShardCount() > second.reachedShardCount();

@@ -32,18 +32,18 @@ public final class PeerLinks implements RaftTransport, LinkListener {
     private final OperatorLink[] controlLinks;
     private final boolean[] hasUnflushedFrames;
     private final FrameWriter writer = new FrameWriter();
-    private final LinkListener candidateListener;
+    private final LinkListener standbyListener;
 
-    /** Creates the links; {@code candidateListener} gets the connections of archives and of later generations. */
+    /** Creates the links; {@code standbyListener} gets the connections of archives and of later generations. */
     public PeerLinks(
             OperatorSpec spec,
             Network network,
             NanoClock clock,
             OperatorLink.Handler handler,
-            LinkListener candidateListener) {
+            LinkListener standbyListener) {
         this.spec = spec;
         this.network = network;
-        this.candidateListener = candidateListener;
+        this.standbyListener = standbyListener;
         peers = new OperatorLink[spec.getOperatorCount()];
         controlLinks = new OperatorLink[peers.length];
         hasUnflushedFrames = new boolean[peers.length];
@@ -141,7 +141,7 @@ public final class PeerLinks implements RaftTransport, LinkListener {
     public void onOpen(Link link) {
         PeerIdentity peer = link.getPeer();
         if (isCandidate(link)) {
-            candidateListener.onOpen(link);
+            standbyListener.onOpen(link);
         } else if (isPeer(peer)) {
             controlLinks[peer.id()].closeLink();
             OperatorLink accepted = (peer.id() < spec.operatorId() ? peers : controlLinks)[peer.id()];
@@ -157,7 +157,7 @@ public final class PeerLinks implements RaftTransport, LinkListener {
         if (link.getAttachment() instanceof OperatorLink peer) {
             peer.onFrame(link, buffer, offset, length);
         } else if (link.getAttachment() != null) {
-            candidateListener.onFrame(link, buffer, offset, length);
+            standbyListener.onFrame(link, buffer, offset, length);
         }
     }
 
@@ -166,7 +166,7 @@ public final class PeerLinks implements RaftTransport, LinkListener {
         if (link.getAttachment() instanceof OperatorLink peer) {
             peer.onClose(link, reason);
         } else if (link.getAttachment() != null) {
-            candidateListener.onClose(link, reason);
+            standbyListener.onClose(link, reason);
         }
     }
 

@@ -151,7 +151,7 @@ public final class CatchUpPlanner {
         SnapshotStatus status = snapshots.getStatus();
         long timeMs = state.getTimeMs();
 
-        long scheduledEndMs = hasher.getOutlook().getNextEpochEndMs(timeMs);
+        long scheduledEndMs = hasher.getEngineStatus().getNextEpochEndMs(timeMs);
         firstTimeMs = firstTimeMs == 0 ? timeMs : firstTimeMs;
         long startMs = replica.getEpochMeter().getStartTimeMs() > 0
                 ? replica.getEpochMeter().getStartTimeMs()

@@ -21,7 +21,7 @@ public final class OutputHasher {
     private final SnapshotAligner snapshotAligner;
     private final HashHistory history;
     private final ReplayChecker replayChecker;
-    private final EngineOutlook outlook = new EngineOutlook();
+    private final EngineStatus engineStatus = new EngineStatus();
     private final LogEntry entry = new LogEntry();
     private OutputChain chain = new OutputChain(new byte[OutputChain.HASH_BYTES]);
     /** Slots submitted before this count belong to a state that was abandoned. */
@@ -112,7 +112,7 @@ public final class OutputHasher {
     }
 
     private void recordHash(Slot slot) {
-        outlook.copyFrom(slot);
+        engineStatus.copyFrom(slot);
         if (slot.kind == Slot.Kind.QUERY || slot.kind == Slot.Kind.LOAD) {
             return;
         }
@@ -167,7 +167,7 @@ public final class OutputHasher {
         return history;
     }
 
-    public EngineOutlook getOutlook() {
-        return outlook;
+    public EngineStatus getEngineStatus() {
+        return engineStatus;
     }
 }

@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
@@ -58,7 +58,7 @@ public final class OrderPort extends FrameListener {
     private final RaftNode raft;
     private final Sequencer sequencer;
     private final CommitWitnesses witnesses;
-    private final GatewayReach gateways;
+    private final GatewayReachability gateways;
     private final LongConsumer abortRequestHandler;
     private final Runnable archiveLossHandler;
     private final Shard[] shards;
@@ -84,7 +84,7 @@ public final class OrderPort extends FrameListener {
             RaftNode raft,
             Sequencer sequencer,
             CommitWitnesses witnesses,
-            GatewayReach gateways,
+            GatewayReachability gateways,
             LongConsumer abortRequestHandler,
             Runnable archiveLossHandler,
             long nowNs) {
@@ -370,7 +370,7 @@ public final class OrderPort extends FrameListener {
 
     private void handleShardFrame(Shard shard, Link link, Frame frame) {
         shard.isHeard = true;
-        GatewayReach.Connection reach = Objects.requireNonNull(shard.reach);
+        GatewayReachability.Connection reach = Objects.requireNonNull(shard.reach);
         reach.recordFrame();
         switch (frame.getTemplateId()) {
             case InputsDecoder.TEMPLATE_ID -> {

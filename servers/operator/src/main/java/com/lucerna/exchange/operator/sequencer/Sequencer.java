@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.sequencer;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.execution.Pipeline;
-import com.lucerna.exchange.operator.replica.EngineOutlook;
+import com.lucerna.exchange.operator.replica.EngineStatus;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -94,7 +94,7 @@ public final class Sequencer {
         this.epochEnder = epochEnder;
         this.registry = registry;
         this.logSpace = logSpace;
-        memory = new StateMemory(() -> hasher.getOutlook().getMemoryBytes(), settings.maxStateBytes());
+        memory = new StateMemory(() -> hasher.getEngineStatus().getMemoryBytes(), settings.maxStateBytes());
         inputs = new InputQueue(settings.maxBatchBytes());
         reportedDisconnects = new InputQueue(settings.maxBatchBytes());
         reads = new ReadQueue(settings.pipelineSlotCount());
@@ -266,18 +266,19 @@ public final class Sequencer {
 
     private boolean isEpochEndDue(ClusterState state, long timeMs) {
         return epochEnder.isEpochEndRequested()
-                || (state.getTimeMs() > 0 && timeMs >= hasher.getOutlook().getNextEpochEndMs(state.getTimeMs()))
+                || (state.getTimeMs() > 0 && timeMs >= hasher.getEngineStatus().getNextEpochEndMs(state.getTimeMs()))
                 || (state.getEpoch() == replica.getSubmittedState().getEpoch()
                         && logSpace.isEpochTooLarge(replica.getEpochMeter().getEntryBytes()));
     }
 
     private boolean isBatchDue(ClusterState state, long timeMs) {
-        EngineOutlook outlook = hasher.getOutlook();
+        EngineStatus engineStatus = hasher.getEngineStatus();
         int outstandingCount = appender.getOutstandingCount();
         if (reportedDisconnects.getQueuedBytes() > 0 && outstandingCount == 0) {
             return true;
         }
-        if (outstandingCount >= BatchWindow.getMaxPartialCount(outlook.hasPendingWork(), outlook.getExecutionNs())) {
+        if (outstandingCount
+                >= BatchWindow.getMaxPartialCount(engineStatus.hasPendingWork(), engineStatus.getExecutionNs())) {
             return inputs.hasFullBatch();
         }
         if (inputs.getQueuedBytes() > 0 || reads.needsEntry() || isBatchRequested) {
@@ -285,15 +286,15 @@ public final class Sequencer {
         }
         long intervalMs =
                 state.getPhase() == HandoffPhase.ANNOUNCED ? ANNOUNCED_BATCH_INTERVAL_MS : IDLE_BATCH_INTERVAL_MS;
-        boolean isTimerDue = timeMs >= outlook.getNextDeadlineMs()
-                && (state.getTimeMs() < outlook.getNextDeadlineMs() || outstandingCount == 0);
-        boolean isSliceDue = outlook.hasPendingWork() && outstandingCount < BatchWindow.MIN_BATCH_COUNT;
+        boolean isTimerDue = timeMs >= engineStatus.getNextDeadlineMs()
+                && (state.getTimeMs() < engineStatus.getNextDeadlineMs() || outstandingCount == 0);
+        boolean isSliceDue = engineStatus.hasPendingWork() && outstandingCount < BatchWindow.MIN_BATCH_COUNT;
         boolean isOffsetDue = Math.abs(clock.getLatestOffsetMs() - loggedOffsetMs) >= MAX_OFFSET_ERROR_MS;
         return isSliceDue || isTimerDue || isOffsetDue || timeMs - state.getTimeMs() >= intervalMs;
     }
 
     private void queueDeposits() {
-        long creditedNumber = hasher.getOutlook().getDepositCursor();
+        long creditedNumber = hasher.getEngineStatus().getDepositCursor();
         registry.setDepositCursor(creditedNumber);
         queuedDepositNumber = Math.max(queuedDepositNumber, creditedNumber);
         List<RegistryFeed.Deposit> deposits = registry.getDeposits();

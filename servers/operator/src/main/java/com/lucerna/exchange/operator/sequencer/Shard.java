@@ -1,6 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.protocol.sbe.OutputsEncoder;
 import com.lucerna.exchange.replication.link.DataFrameBuilder;
 import com.lucerna.exchange.transport.Link;
@@ -21,7 +21,7 @@ final class Shard {
 
     long lastControlStatusNs;
 
-    GatewayReach.@Nullable Connection reach;
+    GatewayReachability.@Nullable Connection reach;
 
     /** Set by each frame, and cleared by the periodic check for silence. */
     boolean isHeard;

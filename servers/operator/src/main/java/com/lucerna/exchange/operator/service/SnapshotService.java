@@ -21,7 +21,7 @@ public interface SnapshotService {
     void expediteSave();
 
     /**
-     * Makes a restore wait for a certified snapshot at or after {@code minPosition}, and load its draft meanwhile. 0 ends
+     * Makes a restore wait for a certified snapshot at or after {@code minPosition}, and load its partial snapshot meanwhile. 0 ends
      * the wait, and the restore takes the newest snapshot that exists.
      */
     void setAwaitedPosition(long minPosition);

@@ -375,7 +375,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
                     signablePosition.getAcquire(),
                     endedEpoch.getAcquire(),
                     restorer.isRestoring() || isLogFull);
-            server.publishSummary(certifier.createSummary(saver.listDrafts()));
+            server.publishSummary(certifier.createSummary(saver.listPartialSnapshots()));
             publishStatus();
         }
         volumeHealth.updateHealth(status);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.GenerationMasks;
@@ -43,7 +43,7 @@ class HandoffCoordinatorTest {
 
     @BeforeEach
     void announceHandoff() {
-        leader.candidates.onOpen(greenLink);
+        leader.standbys.onOpen(greenLink);
         leader.advanceTimeMs(500);
         leader.announcement = new HandoffPlan(
                 ANNOUNCEMENT_ID,
@@ -86,7 +86,7 @@ class HandoffCoordinatorTest {
     /** Green declares itself ready, as a release does that has no check of its gateways. */
     @Test
     void abortsWhenAShardCannotUseGreenAtSeal() {
-        GatewayReach.Connection shard = leader.gateways.openConnection();
+        GatewayReachability.Connection shard = leader.gateways.openConnection();
         followUntilSeal();
         shard.recordReply(shard.startProbe(), GenerationMasks.toMask(2));
         leader.gateways.sampleConnections(leader.nowNs);
@@ -165,7 +165,7 @@ class HandoffCoordinatorTest {
         var buffer = new UnsafeBuffer(new byte[256]);
         CandidateReportEncoder report = MessageWriter.beginMessage(new CandidateReportEncoder(), buffer, 0)
                 .isActive(FrameWriter.toFlag(true));
-        leader.candidates.onFrame(greenLink, buffer, 0, report.limit());
+        leader.standbys.onFrame(greenLink, buffer, 0, report.limit());
         leader.runDutyCycle();
     }
 
@@ -187,7 +187,7 @@ class HandoffCoordinatorTest {
                 .verifiedTimeMs(state.getTimeMs())
                 .isReady(FrameWriter.toFlag(true))
                 .putHash(hash, 0, hash.length);
-        leader.candidates.onFrame(greenLink, buffer, 0, report.limit());
+        leader.standbys.onFrame(greenLink, buffer, 0, report.limit());
         leader.runDutyCycle();
     }
 

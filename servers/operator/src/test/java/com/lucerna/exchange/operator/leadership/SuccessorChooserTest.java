@@ -33,9 +33,9 @@ class SuccessorChooserTest {
             long peerDelayMs,
             long peerFailedDelayMs,
             long expectedMs) {
-        var own = new Fitness(true, ownShardCount, ownDelayMs * MS, 0);
-        Fitness[] peers = {
-            Fitness.UNKNOWN, new Fitness(canPeerLead, peerShardCount, peerDelayMs * MS, peerFailedDelayMs * MS)
+        var own = new NodeHealth(true, ownShardCount, ownDelayMs * MS, 0);
+        NodeHealth[] peers = {
+            NodeHealth.UNKNOWN, new NodeHealth(canPeerLead, peerShardCount, peerDelayMs * MS, peerFailedDelayMs * MS)
         };
 
         long choiceMs = -1;
@@ -49,35 +49,36 @@ class SuccessorChooserTest {
     @ParameterizedTest(name = "megabytesPerSecond={0} delayMs={1}")
     @CsvSource({"24, 58, false", "24, 400, true", "8, 58, true", "3, 58, true"})
     void surgeFromEightMegabytesPerSecondExcusesAModerateDelay(
-            int megabytesPerSecond, int delayMs, boolean isHandoverExpected) {
+            int megabytesPerSecond, int delayMs, boolean isLeadershipTransferExpected) {
         var surge = new SurgeDetector();
-        Fitness[] peers = {new Fitness(true, 8, 9 * MS, 0)};
+        NodeHealth[] peers = {new NodeHealth(true, 8, 9 * MS, 0)};
         long verifiedBytes = 0;
         boolean hasHandedOver = false;
         for (int timeMs = -120_000; timeMs < 30_000; timeMs += 10) {
             verifiedBytes += 10_000L * (timeMs < 0 ? 8 : megabytesPerSecond);
             chooser.setLoadSurging(surge.addSample(verifiedBytes, 10 * MS));
             hasHandedOver |=
-                    chooser.chooseSuccessor(new Fitness(true, 8, (timeMs < 0 ? 9 : delayMs) * MS, 0), peers, 10 * MS)
+                    chooser.chooseSuccessor(new NodeHealth(true, 8, (timeMs < 0 ? 9 : delayMs) * MS, 0), peers, 10 * MS)
                             != null;
         }
-        assertThat(hasHandedOver).isEqualTo(isHandoverExpected);
+        assertThat(hasHandedOver).isEqualTo(isLeadershipTransferExpected);
     }
 
     @Test
     void oneLongPauseKeepsTheLeader() {
-        Fitness[] peers = {new Fitness(true, 8, MS, 0)};
+        NodeHealth[] peers = {new NodeHealth(true, 8, MS, 0)};
 
-        assertThat(chooser.chooseSuccessor(new Fitness(true, 0, 5000 * MS, 0), peers, 5000 * MS))
+        assertThat(chooser.chooseSuccessor(new NodeHealth(true, 0, 5000 * MS, 0), peers, 5000 * MS))
                 .isNull();
     }
 
     @Test
     void leaderWithoutLogSpaceChoosesWidestAndThenQuickestPeer() {
-        Fitness[] peers = {new Fitness(true, 7, MS, 0), new Fitness(true, 8, 9 * MS, 0), new Fitness(true, 8, 5 * MS, 0)
+        NodeHealth[] peers = {
+            new NodeHealth(true, 7, MS, 0), new NodeHealth(true, 8, 9 * MS, 0), new NodeHealth(true, 8, 5 * MS, 0)
         };
 
-        assertThat(chooser.chooseSuccessor(new Fitness(false, 8, MS, 0), peers, 10 * MS))
+        assertThat(chooser.chooseSuccessor(new NodeHealth(false, 8, MS, 0), peers, 10 * MS))
                 .isEqualTo(new SuccessorChooser.Choice(2, "was short of log space"));
     }
 }

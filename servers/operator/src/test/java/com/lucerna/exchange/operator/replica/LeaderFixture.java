@@ -14,9 +14,9 @@ import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;
-import com.lucerna.exchange.operator.handoff.CandidateLinks;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.handoff.StandbyLinks;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.link.PeerLinks;
 import com.lucerna.exchange.operator.sequencer.ClusterLogSpace;
 import com.lucerna.exchange.operator.sequencer.DisconnectRequests;
@@ -77,8 +77,8 @@ public final class LeaderFixture implements AutoCloseable {
     public final LogClock logClock;
     public final Sequencer sequencer;
     public final OrderPort port;
-    public final GatewayReach gateways;
-    public final CandidateLinks candidates;
+    public final GatewayReachability gateways;
+    public final StandbyLinks standbys;
     public final HandoffCoordinator coordinator;
 
     /** The payloads by log index. Raft's own entries are empty. */
@@ -130,20 +130,20 @@ public final class LeaderFixture implements AutoCloseable {
                         _ -> 1));
         NanoClock clock = () -> nowNs;
         var metrics = new Metrics();
-        gateways = new GatewayReach(1, spec.getElectionTimeoutNs(), clock);
+        gateways = new GatewayReachability(1, spec.getElectionTimeoutNs(), clock);
         replica = new Replica(spec, log, pipeline, snapshots, () -> {});
         logClock = new LogClock(0, 3, this::getTimeMs, clock);
-        candidates = new CandidateLinks(spec, log, replica, gateways, logClock, clock);
+        standbys = new StandbyLinks(spec, log, replica, gateways, logClock, clock);
         var peers = new PeerLinks(
                 spec,
                 createStub(Network.class, Map.of()),
                 clock,
                 createStub(OperatorLink.Handler.class, Map.of()),
-                candidates);
+                standbys);
         verifier = new OutputVerifier(spec, raft, replica, peers);
         appender = new LogAppender(spec, raft, replica, metrics);
         coordinator = new HandoffCoordinator(
-                spec.settings(), raft, replica, appender, candidates, registry, snapshots, clock);
+                spec.settings(), raft, replica, appender, standbys, registry, snapshots, clock);
         logClock.recordPeerTime(1, getTimeMs(), 0, 0);
         long logBudgetBytes = logFreeBytes;
         sequencer = new Sequencer(

@@ -40,7 +40,7 @@ class ShardLossTest {
     }
 
     @Test
-    void newLeaderLogsNoLossBeforeItCouldHandOver() {
+    void newLeaderLogsNoLossBeforeItCouldTransferLeadership() {
         runWithSilentShard(OperatorRole.FOLLOWER, 60_000);
         isLossLogged = false;
         runWithSilentShard(OperatorRole.LEADER, 2_000);

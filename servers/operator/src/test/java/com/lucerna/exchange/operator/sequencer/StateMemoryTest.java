@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.operator.handoff.CandidateHealth;
+import com.lucerna.exchange.operator.handoff.StandbyHealth;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.service.SnapshotService;
@@ -62,7 +62,7 @@ class StateMemoryTest {
                 () -> LeaderFixture.createStub(Engine.class, Map.of()),
                 engine -> engine,
                 _ -> false);
-        var health = new CandidateHealth(
+        var health = new StandbyHealth(
                 fixture.spec,
                 raft,
                 fixture.replica,

@@ -106,11 +106,11 @@ class SnapshotRestoreTest {
         nodes.get(2).saveState(2, 2);
         runUntilLoaded(20);
         assertThat(nodes.get(1).getStatus().savedEpoch()).isEqualTo(1);
-        SyntheticState.Restorer draftRestorer = node.restorer;
+        SyntheticState.Restorer partialSnapshotRestorer = node.restorer;
         cluster.runFor(500);
 
         assertThat(restore.getNow(Optional.empty()).orElseThrow().address()).isEqualTo(new LogAddress(1, 200, 1));
-        assertThat(node.restorer).isSameAs(draftRestorer);
+        assertThat(node.restorer).isSameAs(partialSnapshotRestorer);
         assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(2));
         nodes.forEach(Node::killAgent);
         node.startAgent();
@@ -118,7 +118,7 @@ class SnapshotRestoreTest {
     }
 
     @Test
-    void discardsADraftThatDiffersFromTheCertifiedSnapshot() {
+    void discardsAPartialSnapshotThatDiffersFromTheCertifiedOne() {
         var restore = restoreAwaitingEpoch(2);
         nodes.get(1).saveState(2, 99);
         runUntilLoaded(20);

@@ -155,7 +155,7 @@ public final class Simulation {
     }
 
     /** Creates the next generation, which takes over from the active cluster, without starting it. */
-    SimulatedCluster createCandidate(int operatorCount) {
+    SimulatedCluster createStandby(int operatorCount) {
         ClusterConfig config = environment
                 .identity()
                 .createClusterConfig(

@@ -43,7 +43,7 @@ final class Upgrade {
         scheduler = simulation.environment.scheduler();
         registry = simulation.environment.registry().getReliableAccess();
         blue = simulation.getActiveCluster();
-        green = simulation.createCandidate(operatorCount);
+        green = simulation.createStandby(operatorCount);
         announcementId = 100L + green.getConfig().generation();
     }
 

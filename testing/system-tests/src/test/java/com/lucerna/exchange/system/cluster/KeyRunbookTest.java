@@ -38,7 +38,7 @@ final class KeyRunbookTest extends RunbookFixture {
         }
 
         var upgrade = new Upgrade(cluster);
-        int absentGeneration = upgrade.startCandidate(3, JavaLauncher.forThisBuild());
+        int absentGeneration = upgrade.startStandby(3, JavaLauncher.forThisBuild());
         Node.listOperators(exchange.getDeployment(), absentGeneration).forEach(cluster::killNode);
         waitForCheckpoint(upgrade.announceForEarliestEpoch(absentGeneration).handoffEpoch());
         assertThat(runbooks.setVariable("GENERATION", absentGeneration).runBlock("Aborted upgrade", 0))

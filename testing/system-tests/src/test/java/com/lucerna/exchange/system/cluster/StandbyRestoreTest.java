@@ -33,7 +33,7 @@ final class StandbyRestoreTest extends RunbookFixture {
             trader.placeOrder(createOrder(Side.BUY).setClientOrderId("kept"));
         }
         var upgrade = new Upgrade(cluster);
-        List<Node> standby = Node.listOperators(deployment, upgrade.startCandidate(3, JavaLauncher.forThisBuild()));
+        List<Node> standby = Node.listOperators(deployment, upgrade.startStandby(3, JavaLauncher.forThisBuild()));
         long epoch = registry.getStatus().latestEpoch() + 2;
         waitForCheckpoint(epoch);
         // Without an operator and all gateways no further checkpoint is signed.

@@ -122,7 +122,7 @@ class UpgradeTest {
         long cancelledId = upgrade.announce(green, readLeaderReport().epoch() + 1000);
         assertThatThrownBy(() -> upgrade.retire(green)).hasMessageContaining("abort the handoff first");
         assertThatThrownBy(() ->
-                        upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT))
+                        upgrade.createStandby(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT))
                 .hasMessageContaining("generation=" + green + " is announced");
         assertThatThrownBy(() -> upgrade.retire(blue)).hasMessageContaining("is active");
         upgrade.abort();
@@ -223,7 +223,7 @@ class UpgradeTest {
 
     private static int createAbsentCandidate() {
         waitUntilNothingIsAnnounced();
-        return upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
+        return upgrade.createStandby(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
                 .generation();
     }
 

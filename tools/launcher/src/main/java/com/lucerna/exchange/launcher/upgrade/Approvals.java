@@ -22,19 +22,19 @@ record Approvals(Deployment deployment, Registry registry) {
     }
 
     /** Returns no operator on the administrator's machine if the operators hold their own keys. */
-    List<Node> listLocalApprovers(ClusterConfig candidate) {
-        return Node.listOperators(deployment, candidate.sourceGeneration()).stream()
+    List<Node> listLocalApprovers(ClusterConfig standby) {
+        return Node.listOperators(deployment, standby.sourceGeneration()).stream()
                 .filter(node -> Files.exists(deployment.getSigningKeyFile(node.getName())))
                 .toList();
     }
 
-    void postApprovals(ClusterConfig candidate, long announcementId) {
+    void postApprovals(ClusterConfig standby, long announcementId) {
         var approval = new Approval(
                 deployment.exchange().exchangeId(),
                 announcementId,
-                DeploymentIdentities.describeCluster(candidate),
-                candidate.rulesVersion());
-        for (Node node : listLocalApprovers(candidate)) {
+                DeploymentIdentities.describeCluster(standby),
+                standby.rulesVersion());
+        for (Node node : listLocalApprovers(standby)) {
             registry.postApproval(SignedApproval.signApproval(
                     approval, node.id(), DeploymentIdentities.loadSigningKey(deployment, node.getName())));
         }

@@ -41,9 +41,9 @@ final class FirstArchive {
     }
 
     /** Refuses a new cluster of release 0.1.0, which reports no service: no archive could copy its entries. */
-    static void checkArchivesAreServed(Deployment deployment, Collection<JsonNode> candidateStatuses) {
+    static void checkArchivesAreServed(Deployment deployment, Collection<JsonNode> standbyStatuses) {
         if (!deployment.listArchiveIds().isEmpty()
-                && candidateStatuses.stream().anyMatch(status -> !status.hasNonNull("service"))) {
+                && standbyStatuses.stream().anyMatch(status -> !status.hasNonNull("service"))) {
             throw new UserInputException("the new cluster runs release 0.1.0, which serves no archive, so the history "
                     + "would lack all of its time; use a later release, or accept that by stopping the archives and "
                     + "moving each archive-N.toml out of directory=" + deployment.directory());

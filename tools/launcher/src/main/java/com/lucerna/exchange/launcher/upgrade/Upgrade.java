@@ -77,7 +77,7 @@ public final class Upgrade {
     }
 
     /** Returns the newest generation that is not retired and takes over from another. */
-    public int findCandidateGeneration() {
+    public int findStandbyGeneration() {
         int generation = cluster.listGenerations().getLast();
         if (deployment.loadCluster(generation).sourceGeneration() == 0) {
             throw new UserInputException("there is no new cluster; run 'lucerna upgrade start' first");
@@ -86,11 +86,11 @@ public final class Upgrade {
     }
 
     /** Writes the configuration, keys and empty logs of a cluster that will take over from the active one. */
-    public ClusterConfig createCandidate(List<String> hosts, int rulesVersion) {
-        return createCandidate(hosts, rulesVersion, Provisioner.createProvisioner(null));
+    public ClusterConfig createStandby(List<String> hosts, int rulesVersion) {
+        return createStandby(hosts, rulesVersion, Provisioner.createProvisioner(null));
     }
 
-    ClusterConfig createCandidate(List<String> hosts, int rulesVersion, Provisioner provisioner) {
+    ClusterConfig createStandby(List<String> hosts, int rulesVersion, Provisioner provisioner) {
         int activeGeneration = findActiveGeneration();
         checkNoHandoffPending(activeGeneration);
         int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
@@ -122,28 +122,28 @@ public final class Upgrade {
     }
 
     /** Creates a cluster on this machine under this release's rules, starts it, and returns its generation. */
-    public int startCandidate(int operatorCount, JavaLauncher launcher) {
-        return startCandidate(operatorCount, launcher, RulesVersion.CURRENT);
+    public int startStandby(int operatorCount, JavaLauncher launcher) {
+        return startStandby(operatorCount, launcher, RulesVersion.CURRENT);
     }
 
     /** Creates a cluster on this machine, starts it, and returns its generation without waiting for it. */
-    public int startCandidate(int operatorCount, JavaLauncher launcher, int rulesVersion) {
-        int generation = createCandidate(Collections.nCopies(operatorCount, DeploymentPlan.LOOPBACK), rulesVersion)
+    public int startStandby(int operatorCount, JavaLauncher launcher, int rulesVersion) {
+        int generation = createStandby(Collections.nCopies(operatorCount, DeploymentPlan.LOOPBACK), rulesVersion)
                 .generation();
         cluster.startGeneration(generation, launcher);
         return generation;
     }
 
     public UpgradeStatus getStatus(int generation) {
-        ClusterConfig candidate = deployment.loadCluster(generation);
-        if (candidate.sourceGeneration() == 0) {
+        ClusterConfig standby = deployment.loadCluster(generation);
+        if (standby.sourceGeneration() == 0) {
             throw new UserInputException("generation=" + generation + " is the first cluster, not an upgrade");
         }
         List<OperatorReport> blue =
-                readReports(Node.listOperators(deployment, candidate.sourceGeneration()), StatusClient.POLL_TIMEOUT);
+                readReports(Node.listOperators(deployment, standby.sourceGeneration()), StatusClient.POLL_TIMEOUT);
         List<OperatorReport> green = readReports(Node.listOperators(deployment, generation), StatusClient.POLL_TIMEOUT);
-        UpgradeStatus status = UpgradeStatus.fromReports(candidate, blue, green);
-        if (!cluster.listGenerations().contains(candidate.sourceGeneration())) {
+        UpgradeStatus status = UpgradeStatus.fromReports(standby, blue, green);
+        if (!cluster.listGenerations().contains(standby.sourceGeneration())) {
             status = status.withRetiredSource();
         }
         // Release 0.1.0 reports no service and no history id, so the gateways of a restored exchange refuse it.
@@ -152,7 +152,7 @@ public final class Upgrade {
                 && ExchangeHistory.loadHistory(deployment).historyId() != 0) {
             return status.withStage(UpgradeStatus.Stage.AWAITING_GATEWAYS);
         }
-        return status.isReadyForAnnouncement() && FirstArchive.isAwaited(cluster, candidate.sourceGeneration())
+        return status.isReadyForAnnouncement() && FirstArchive.isAwaited(cluster, standby.sourceGeneration())
                 ? status.withStage(UpgradeStatus.Stage.AWAITING_ARCHIVE)
                 : status;
     }
@@ -162,7 +162,7 @@ public final class Upgrade {
      * id. The cluster need not be ready yet: if it is not ready by then, the old cluster aborts without a pause.
      */
     public long announce(int generation, long handoffEpoch) {
-        ClusterConfig candidate = deployment.loadCluster(generation);
+        ClusterConfig standby = deployment.loadCluster(generation);
         FirstArchive.checkArchivesAreServed(
                 deployment,
                 cluster.getStatusClient()
@@ -172,12 +172,12 @@ public final class Upgrade {
         var announcement = new Announcement(
                 deployment.exchange().exchangeId(),
                 Approvals.getNextAnnouncementId(readHistory()),
-                DeploymentIdentities.describeCluster(candidate),
-                candidate.rulesVersion(),
+                DeploymentIdentities.describeCluster(standby),
+                standby.rulesVersion(),
                 handoffEpoch);
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
-            approveWithLocalKeys(candidate, announcement.id());
+            approveWithLocalKeys(standby, announcement.id());
             postUntilAnswered(SignedAnnouncement.signAnnouncement(announcement, key));
         } catch (RegistryException e) {
             throw new UserInputException("the registry did not accept the announcement: " + e.getMessage(), e);
@@ -256,26 +256,26 @@ public final class Upgrade {
                 + getStatus(generation).describe());
     }
 
-    /** On an active operator's host, approves the next announcement for {@code candidate}, and returns its id. */
-    long approveCandidate(ClusterConfig candidate) {
+    /** On an active operator's host, approves the next announcement for {@code standby}, and returns its id. */
+    long approveStandby(ClusterConfig standby) {
         var approvals = new Approvals(deployment, registry);
-        if (candidate.sourceGeneration() == 0
-                || approvals.listLocalApprovers(candidate).isEmpty()) {
+        if (standby.sourceGeneration() == 0
+                || approvals.listLocalApprovers(standby).isEmpty()) {
             throw new UserInputException(deployment.directory()
-                    + " holds no signing key of the cluster that generation=" + candidate.generation() + " replaces");
+                    + " holds no signing key of the cluster that generation=" + standby.generation() + " replaces");
         }
         long announcementId = Approvals.getNextAnnouncementId(readHistory());
         try {
-            approvals.postApprovals(candidate, announcementId);
+            approvals.postApprovals(standby, announcementId);
         } catch (RegistryException e) {
             throw new UserInputException("the registry did not accept the approval: " + e.getMessage(), e);
         }
         return announcementId;
     }
 
-    private void approveWithLocalKeys(ClusterConfig candidate, long announcementId) {
+    private void approveWithLocalKeys(ClusterConfig standby, long announcementId) {
         try {
-            new Approvals(deployment, registry).postApprovals(candidate, announcementId);
+            new Approvals(deployment, registry).postApprovals(standby, announcementId);
         } catch (RegistryRefusalException e) {
             // The registry of release 0.1.0 has no route for approvals, and requires none.
             if (e.getCode() != RefusalCode.NOT_FOUND) {

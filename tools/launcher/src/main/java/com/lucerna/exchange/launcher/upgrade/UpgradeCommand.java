@@ -71,7 +71,7 @@ public final class UpgradeCommand implements Subcommand {
     @Command(
             name = "start",
             description = "Create a new cluster that follows the active one, and start it if it is local.")
-    void startCandidate(
+    void startStandby(
             @Mixin DeploymentOption deployment,
             @Mixin BuildOptions build,
             @Option(
@@ -89,11 +89,11 @@ public final class UpgradeCommand implements Subcommand {
             throw new UserInputException("--public-keys needs --hosts");
         }
         if (hosts == null) {
-            int generation = upgrade.startCandidate(
+            int generation = upgrade.startStandby(
                     build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
             System.out.println("Started generation " + generation + ". Follow it with 'lucerna upgrade status'.");
         } else {
-            int generation = upgrade.createCandidate(
+            int generation = upgrade.createStandby(
                             hosts, build.getRulesVersion(cluster), publicKeys.createProvisioner())
                     .generation();
             System.out.println("Created generation " + generation + ", and started none of its operators.");
@@ -108,14 +108,14 @@ public final class UpgradeCommand implements Subcommand {
                     Integer generation,
             @Option(names = "--json", description = "Print every field as JSON.") boolean isJson) {
         var upgrade = new Upgrade(attachCluster(deployment));
-        UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findCandidateGeneration() : generation);
+        UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findStandbyGeneration() : generation);
         System.out.println(isJson ? JsonMapper.shared().writeValueAsString(status) : status.describe());
     }
 
     @Command(
             name = "approve",
             description = "On an active operator's host: consent to the next announcement of a new cluster.")
-    void approveCandidate(
+    void approveStandby(
             @Mixin DeploymentOption deployment,
             @Option(
                             names = "--fingerprint",
@@ -125,11 +125,11 @@ public final class UpgradeCommand implements Subcommand {
                     String fingerprint,
             @Parameters(paramLabel = "BUNDLE", description = "The bundle of any new operator.") Path bundleFile) {
         var upgrade = new Upgrade(attachCluster(deployment));
-        ClusterConfig candidate = new BundleInstaller(deployment.getDirectory(), Bundle.readBundle(bundleFile))
+        ClusterConfig standby = new BundleInstaller(deployment.getDirectory(), Bundle.readBundle(bundleFile))
                 .installSuccessor(fingerprint, upgrade.readAnnouncedGeneration());
-        System.out.println("approved announcement_id=" + upgrade.approveCandidate(candidate) + " generation="
-                + candidate.generation() + " rules_version=" + candidate.rulesVersion() + " hosts="
-                + candidate.operators().stream()
+        System.out.println("approved announcement_id=" + upgrade.approveStandby(standby) + " generation="
+                + standby.generation() + " rules_version=" + standby.rulesVersion() + " hosts="
+                + standby.operators().stream()
                         .map(ClusterConfig.OperatorConfig::host)
                         .collect(Collectors.joining(",")));
     }
@@ -150,7 +150,7 @@ public final class UpgradeCommand implements Subcommand {
                             description = "Announce before it is ready. If it is late, the handoff is aborted.")
                     boolean isForced) {
         var upgrade = new Upgrade(attachCluster(deployment));
-        UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findCandidateGeneration() : generation);
+        UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findStandbyGeneration() : generation);
         if (!status.isReadyForAnnouncement() && !isForced) {
             throw new UserInputException("the new cluster is not ready for an announcement: " + status.describe());
         }
@@ -187,7 +187,7 @@ public final class UpgradeCommand implements Subcommand {
         LocalCluster cluster = attachCluster(deployment);
         var upgrade = new Upgrade(cluster);
         int retired = generation == null
-                ? upgrade.getStatus(upgrade.findCandidateGeneration()).oldGeneration()
+                ? upgrade.getStatus(upgrade.findStandbyGeneration()).oldGeneration()
                 : generation;
         upgrade.retire(retired);
         System.out.println("Retired generation " + retired + ". Stop its operators on other hosts, if it has any.");

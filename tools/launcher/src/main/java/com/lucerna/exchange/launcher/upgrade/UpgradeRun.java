@@ -37,7 +37,7 @@ public final class UpgradeRun {
     /** Upgrades to the build of {@code launcher}, and returns the new generation. On a failure both clusters keep running. */
     public int upgradeOperators(int operatorCount, JavaLauncher launcher, int rulesVersion) {
         FirstArchive.startIfRequired(cluster, upgrade.findActiveGeneration());
-        int generation = upgrade.startCandidate(operatorCount, launcher, rulesVersion);
+        int generation = upgrade.startStandby(operatorCount, launcher, rulesVersion);
         for (int announcementCount = 1; !attemptHandoff(generation); announcementCount++) {
             if (announcementCount == MAX_ANNOUNCEMENT_COUNT) {
                 throw new UserInputException("the old cluster aborted " + announcementCount + " handoffs: "

@@ -64,13 +64,13 @@ public record UpgradeStatus(
 
     /** Derives the status from the reports of the operators that answered. */
     public static UpgradeStatus fromReports(
-            ClusterConfig candidate, List<OperatorReport> blue, List<OperatorReport> green) {
+            ClusterConfig standby, List<OperatorReport> blue, List<OperatorReport> green) {
         Optional<OperatorReport> blueLeader = selectLeader(blue);
         Optional<OperatorReport> greenLeader = selectLeader(green);
         Optional<OperatorReport.Handoff> handoff = blueLeader
                 .or(() -> greenLeader)
                 .map(OperatorReport::handoff)
-                .filter(announced -> announced.generation() == candidate.generation());
+                .filter(announced -> announced.generation() == standby.generation());
         long lagMs = greenLeader.map(report -> getLagMs(report, blueLeader)).orElse(-1L);
         long replayRate = getRate(greenLeader);
         long liveRate = getRate(blueLeader);
@@ -80,7 +80,7 @@ public record UpgradeStatus(
                 .findFirst()
                 .orElse("");
         HandoffPhase phase = handoff.map(OperatorReport.Handoff::phase).orElse(HandoffPhase.NONE);
-        Stage stage = getStage(candidate, phase, lagMs, blue, green, greenLeader);
+        Stage stage = getStage(standby, phase, lagMs, blue, green, greenLeader);
         String detail = divergence;
         if (stage == Stage.DEGRADED) {
             detail = String.join(" ", greenLeader.orElseThrow().handoff().readinessDefects());
@@ -89,8 +89,8 @@ public record UpgradeStatus(
                     + findAbortReason(blue, handoff.orElseThrow().announcementId());
         }
         return new UpgradeStatus(
-                candidate.sourceGeneration(),
-                candidate.generation(),
+                standby.sourceGeneration(),
+                standby.generation(),
                 stage,
                 blueLeader.map(OperatorReport::epoch).orElse(0L),
                 blueLeader
@@ -125,7 +125,7 @@ public record UpgradeStatus(
     }
 
     private static Stage getStage(
-            ClusterConfig candidate,
+            ClusterConfig standby,
             HandoffPhase phase,
             long lagMs,
             List<OperatorReport> blue,
@@ -140,14 +140,14 @@ public record UpgradeStatus(
         if (phase.isPending()) {
             return Stage.ANNOUNCED;
         }
-        if (Stream.concat(blue.stream(), green.stream()).anyMatch(report -> hasOtherSuccessor(report, candidate))) {
+        if (Stream.concat(blue.stream(), green.stream()).anyMatch(report -> hasOtherSuccessor(report, standby))) {
             return Stage.SUPERSEDED;
         }
         OperatorReport.Handoff progress =
                 greenLeader.map(OperatorReport::handoff).orElse(null);
         long divergedCount = green.stream().filter(UpgradeStatus::hasDiverged).count();
         // The operators require a leader and a majority that have never diverged.
-        if (2 * divergedCount >= candidate.operators().size()
+        if (2 * divergedCount >= standby.operators().size()
                 || greenLeader.filter(UpgradeStatus::hasDiverged).isPresent()
                 || (divergedCount > 0 && (progress == null || !progress.hasReproducedDigest()))) {
             return Stage.DIVERGED;
@@ -165,7 +165,7 @@ public record UpgradeStatus(
             return Stage.AWAITING_DIGEST;
         }
         if (selectLeader(blue)
-                .filter(report -> report.handoff().unusableGenerations().contains(candidate.generation()))
+                .filter(report -> report.handoff().unusableGenerations().contains(standby.generation()))
                 .isPresent()) {
             return Stage.AWAITING_GATEWAYS;
         }
@@ -180,12 +180,12 @@ public record UpgradeStatus(
         return report.execution().divergenceCount() > 0 || report.handoff().hasDiverged();
     }
 
-    private static boolean hasOtherSuccessor(OperatorReport report, ClusterConfig candidate) {
+    private static boolean hasOtherSuccessor(OperatorReport report, ClusterConfig standby) {
         int successorGeneration = report.handoff().phase() == HandoffPhase.COMMITTED
-                        && report.handoff().generation() > candidate.sourceGeneration()
+                        && report.handoff().generation() > standby.sourceGeneration()
                 ? report.handoff().generation()
                 : report.snapshots().successorGeneration();
-        return successorGeneration != 0 && successorGeneration != candidate.generation();
+        return successorGeneration != 0 && successorGeneration != standby.generation();
     }
 
     /** The announcement of a further cluster replaces the operator's own handoff, and requires such a checkpoint. */

@@ -52,7 +52,7 @@ class UpgradeStatusTest {
 
     @Test
     void doesNotReturnToLoadingWhenNoOperatorAnswers() {
-        assertThat(UpgradeStatus.fromReports(createCandidate(), List.of(), List.of())
+        assertThat(UpgradeStatus.fromReports(createStandby(), List.of(), List.of())
                         .stage())
                 .as("the stage without any report")
                 .isNotEqualTo(Stage.LOADING);
@@ -61,8 +61,8 @@ class UpgradeStatusTest {
     @Test
     void isCompleteOnceTheOldClusterIsRetired() {
         String committed = "\"phase\": \"COMMITTED\", \"generation\": 3";
-        UpgradeStatus status = UpgradeStatus.fromReports(
-                createCandidate(), List.of(), List.of(createLeaderReport(TIME_MS, committed)));
+        UpgradeStatus status =
+                UpgradeStatus.fromReports(createStandby(), List.of(), List.of(createLeaderReport(TIME_MS, committed)));
 
         assertThat(status.stage()).isEqualTo(Stage.HANDED_OFF);
         assertThat(status.withRetiredSource().stage()).isEqualTo(Stage.COMPLETE);
@@ -76,19 +76,19 @@ class UpgradeStatusTest {
                 """.formatted(aborted.formatted("it was late")));
 
         UpgradeStatus status = UpgradeStatus.fromReports(
-                createCandidate(), List.of(formerLeader), List.of(createLeaderReport(TIME_MS, aborted.formatted(""))));
+                createStandby(), List.of(formerLeader), List.of(createLeaderReport(TIME_MS, aborted.formatted(""))));
 
         assertThat(status.detail()).endsWith("ABORTED: it was late");
     }
 
-    private static ClusterConfig createCandidate() {
+    private static ClusterConfig createStandby() {
         var operator = new ClusterConfig.OperatorConfig("localhost", 1, 2, 3, 4, 5, "00".repeat(32));
         return new ClusterConfig(1, 3, 1, RulesVersion.CURRENT, 100, Collections.nCopies(3, operator));
     }
 
     private static UpgradeStatus getStatus(String blueHandoffFields, long greenTimeMs, String greenHandoffFields) {
         return UpgradeStatus.fromReports(
-                createCandidate(),
+                createStandby(),
                 List.of(createLeaderReport(TIME_MS, blueHandoffFields)),
                 List.of(createLeaderReport(greenTimeMs, greenHandoffFields)));
     }

@@ -7,9 +7,9 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.Signable;
+import com.lucerna.exchange.operator.snapshot.peer.PartialSnapshot;
 import com.lucerna.exchange.operator.snapshot.peer.PeerSummary;
 import com.lucerna.exchange.operator.snapshot.peer.PeerSummary.Vote;
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
 import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
@@ -145,13 +145,13 @@ public final class Certifier {
         }
     }
 
-    public PeerSummary createSummary(List<SnapshotDraft> drafts) {
+    public PeerSummary createSummary(List<PartialSnapshot> partialSnapshots) {
         return new PeerSummary(
                 store.getManifests().stream().map(SnapshotManifest::header).toList(),
                 List.copyOf(ownVotes.values()),
                 store.getRelevantCertificates(),
                 List.copyOf(ownAbortVotes),
-                drafts);
+                partialSnapshots);
     }
 
     private boolean isCertificateNeeded(long epoch) {

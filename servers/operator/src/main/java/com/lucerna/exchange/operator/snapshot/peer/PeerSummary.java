@@ -16,14 +16,14 @@ import java.util.List;
  *
  * @param snapshots the snapshots that are durable on the sender
  * @param votes the sender's signatures on checkpoints that it computed since its last restore
- * @param drafts the snapshot that the sender is saving, if any
+ * @param partial snapshots the snapshot that the sender is saving, if any
  */
 public record PeerSummary(
         List<SnapshotHeader> snapshots,
         List<Vote<Checkpoint>> votes,
         List<CheckpointCertificate> certificates,
         List<Vote<Abort>> abortVotes,
-        List<SnapshotDraft> drafts) {
+        List<PartialSnapshot> partialSnapshots) {
     public static final PeerSummary EMPTY = new PeerSummary(List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** One member's signature on a statement. */
@@ -40,13 +40,13 @@ public record PeerSummary(
                 reader.readList(input -> new Vote<>(Checkpoint.readFrom(input), MemberSignature.readFrom(input))),
                 reader.readList(CheckpointCertificate::readFrom),
                 reader.readList(input -> new Vote<>(Abort.readFrom(input), MemberSignature.readFrom(input))),
-                reader.readList(SnapshotDraft::readFrom));
+                reader.readList(PartialSnapshot::readFrom));
     }
 
     public void writeTo(CanonicalWriter writer) {
         writer.writeList(snapshots, SnapshotHeader::writeTo).writeList(votes, Vote::writeTo);
         writer.writeList(certificates, CheckpointCertificate::writeTo).writeList(abortVotes, Vote::writeTo);
-        writer.writeList(drafts, SnapshotDraft::writeTo);
+        writer.writeList(partialSnapshots, PartialSnapshot::writeTo);
     }
 
     public boolean hasSnapshot(Checkpoint checkpoint) {

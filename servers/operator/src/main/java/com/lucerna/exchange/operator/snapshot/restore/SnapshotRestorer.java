@@ -5,7 +5,7 @@ import com.lucerna.exchange.engine.EngineRestorer;
 import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
+import com.lucerna.exchange.operator.snapshot.peer.PartialSnapshot;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryPublisher;
 import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
@@ -45,9 +45,9 @@ public final class SnapshotRestorer {
     private static final long OPTIONAL_DOWNLOAD_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** An awaited snapshot that no peer saves for this long will not come soon, so the newest that exists is loaded. */
-    private static final long DRAFT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long PARTIAL_SNAPSHOT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-    /** Longer, for one that a peer has saved: its draft is loaded by then, and the alternative is a download and a replay. */
+    /** Longer, for one that a peer has saved: its partial snapshot is loaded by then, and the alternative is a download and a replay. */
     private static final long SIGNATURE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
 
     /** The longest wait, after a start, for the first summaries of this cluster's peers. */
@@ -68,7 +68,7 @@ public final class SnapshotRestorer {
     private @Nullable SnapshotHeader requestedHeader;
     private @Nullable SnapshotManifest receivedManifest;
     private @Nullable SnapshotLoader loader;
-    private @Nullable DraftLoader draftLoader;
+    private @Nullable PartialSnapshotLoader partialSnapshotLoader;
     private @Nullable SnapshotPreload preload;
     private volatile long awaitedPosition;
 
@@ -141,7 +141,7 @@ public final class SnapshotRestorer {
     public void abandonRestore() {
         discardPreload();
         closeLoader();
-        closeDraft();
+        closePartialSnapshot();
         cancelRequest();
     }
 
@@ -168,7 +168,7 @@ public final class SnapshotRestorer {
             if (loader != null) {
                 return advanceLoader(current, loader);
             }
-            return isAwaitingCertificate(minPosition) ? loadDraft(minPosition) : selectSnapshot(current);
+            return isAwaitingCertificate(minPosition) ? loadPartialSnapshot(minPosition) : selectSnapshot(current);
         } catch (StateFormatException | IllegalArgumentException e) {
             // The chunks have the signed digest, so this build cannot read the state and another copy would not help.
             current.result().completeExceptionally(e);
@@ -188,7 +188,7 @@ public final class SnapshotRestorer {
             failedEpochs.add(loader.getEpoch());
         }
         closeLoader();
-        closeDraft();
+        closePartialSnapshot();
         store.deleteWorkFiles();
     }
 
@@ -206,8 +206,8 @@ public final class SnapshotRestorer {
                         SnapshotManifest.readFrom(SnapshotFrame.createReader(buffer, offset, length))
                                 .chunks());
             }
-        } else if (draftLoader != null) {
-            draftLoader.receiveChunk(peer, frame, buffer, offset, length);
+        } else if (partialSnapshotLoader != null) {
+            partialSnapshotLoader.receiveChunk(peer, frame, buffer, offset, length);
         }
     }
 
@@ -218,11 +218,11 @@ public final class SnapshotRestorer {
         if (!isAwaitingCertificate(minPosition)
                 || peers.stream()
                         .anyMatch(peer -> peer.isInOwnCluster()
-                                && !peer.getSummary().drafts().isEmpty())) {
+                                && !peer.getSummary().partialSnapshots().isEmpty())) {
             lastSaveEvidenceNs = nowNs;
         }
         long waitedNs = nowNs - lastSaveEvidenceNs;
-        return waitedNs < DRAFT_TIMEOUT_NS || (waitedNs < SIGNATURE_TIMEOUT_NS && isSavedByPeer(minPosition))
+        return waitedNs < PARTIAL_SNAPSHOT_TIMEOUT_NS || (waitedNs < SIGNATURE_TIMEOUT_NS && isSavedByPeer(minPosition))
                 ? minPosition
                 : 0;
     }
@@ -247,21 +247,24 @@ public final class SnapshotRestorer {
                                 .isPresent());
     }
 
-    private int loadDraft(long minPosition) {
-        if (draftLoader != null && draftLoader.getDraft().inputPosition() >= minPosition) {
-            return draftLoader.loadNextChunk() ? 1 : 0;
+    private int loadPartialSnapshot(long minPosition) {
+        if (partialSnapshotLoader != null
+                && partialSnapshotLoader.getPartialSnapshot().inputPosition() >= minPosition) {
+            return partialSnapshotLoader.loadNextChunk() ? 1 : 0;
         }
         closeLoader();
-        closeDraft();
+        closePartialSnapshot();
         if (clock.nanoTime() < deadlineNs) {
             return 0;
         }
         deadlineNs = clock.nanoTime() + SELECTION_INTERVAL_NS;
         for (SnapshotPeer peer : peers) {
-            for (SnapshotDraft draft : peer.getSummary().drafts()) {
-                if (peer.isInOwnCluster() && draft.inputPosition() >= minPosition) {
-                    draftLoader = new DraftLoader(
-                            draft, peer, createTarget(SnapshotStore.DOWNLOAD_NAME, draft.rulesVersion()));
+            for (PartialSnapshot partialSnapshot : peer.getSummary().partialSnapshots()) {
+                if (peer.isInOwnCluster() && partialSnapshot.inputPosition() >= minPosition) {
+                    partialSnapshotLoader = new PartialSnapshotLoader(
+                            partialSnapshot,
+                            peer,
+                            createTarget(SnapshotStore.DOWNLOAD_NAME, partialSnapshot.rulesVersion()));
                     return 1;
                 }
             }
@@ -405,11 +408,11 @@ public final class SnapshotRestorer {
     private void startLoader(SnapshotManifest manifest, boolean isDownload) {
         closeLoader();
         LoadTarget target;
-        if (isDownload && draftLoader != null && draftLoader.isPrefixOf(manifest)) {
-            target = draftLoader.getTarget();
-            draftLoader = null;
+        if (isDownload && partialSnapshotLoader != null && partialSnapshotLoader.isPrefixOf(manifest)) {
+            target = partialSnapshotLoader.getTarget();
+            partialSnapshotLoader = null;
         } else {
-            closeDraft();
+            closePartialSnapshot();
             target = createTarget(
                     isDownload
                             ? SnapshotStore.DOWNLOAD_NAME
@@ -417,7 +420,7 @@ public final class SnapshotRestorer {
                     manifest.getCheckpoint().rulesVersion());
         }
         LOGGER.info(
-                "loading a snapshot: epoch={} bytes={} isDownload={} draftChunks={}",
+                "loading a snapshot: epoch={} bytes={} isDownload={} preloadedChunks={}",
                 manifest.getEpoch(),
                 manifest.getFileBytes(),
                 isDownload,
@@ -450,10 +453,10 @@ public final class SnapshotRestorer {
         abandonRestore();
     }
 
-    private void closeDraft() {
-        if (draftLoader != null) {
-            draftLoader.getTarget().close();
-            draftLoader = null;
+    private void closePartialSnapshot() {
+        if (partialSnapshotLoader != null) {
+            partialSnapshotLoader.getTarget().close();
+            partialSnapshotLoader = null;
         }
     }
 

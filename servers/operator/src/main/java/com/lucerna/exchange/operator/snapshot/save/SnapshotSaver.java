@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.snapshot.save;
 
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.certification.Certifier;
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
+import com.lucerna.exchange.operator.snapshot.peer.PartialSnapshot;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.replication.snapshot.BlockIo;
 import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
@@ -78,12 +78,12 @@ public final class SnapshotSaver {
         return save != null || delayedEpoch != null;
     }
 
-    public List<SnapshotDraft> listDrafts() {
+    public List<PartialSnapshot> listPartialSnapshots() {
         if (save == null) {
             return List.of();
         }
         ClusterState state = save.epoch().cluster().copyState();
-        return List.of(new SnapshotDraft(
+        return List.of(new PartialSnapshot(
                 save.epoch().cluster().getEndedEpoch(), state.getPosition(), state.getRulesVersion()));
     }
 

@@ -155,14 +155,14 @@ public final class SnapshotServer implements LinkListener {
         }
     }
 
-    private boolean isDraftRequest(SnapshotFrame request) {
+    private boolean isPartialSnapshotRequest(SnapshotFrame request) {
         return request.chunkIndex() >= 0
                 && saver.isSavingEpoch(request.epoch())
                 && store.getManifest(request.epoch()) == null;
     }
 
     private boolean isAwaitingSave(SnapshotFrame request) {
-        return isDraftRequest(request) && saver.findWrittenChunk(request.chunkIndex()) == null;
+        return isPartialSnapshotRequest(request) && saver.findWrittenChunk(request.chunkIndex()) == null;
     }
 
     private void serveRequest(Link link, SnapshotFrame request) {
@@ -171,7 +171,7 @@ public final class SnapshotServer implements LinkListener {
         if (manifest != null) {
             pinDeadlinesNs.put(request.epoch(), clock.nanoTime() + PIN_DURATION_NS);
             length = loadPayload(manifest, request.chunkIndex());
-        } else if (isDraftRequest(request)) {
+        } else if (isPartialSnapshotRequest(request)) {
             length = readChunk(
                     SnapshotStore.SCRATCH_NAME, Objects.requireNonNull(saver.findWrittenChunk(request.chunkIndex())));
         }

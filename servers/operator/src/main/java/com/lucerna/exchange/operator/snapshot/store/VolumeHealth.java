@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What the snapshot volume says about this operator's fitness to take over. Any thread may call the getters. */
+/** What the snapshot volume says about this operator's health to take over. Any thread may call the getters. */
 public final class VolumeHealth {
     private final Volume volume;
     private final boolean hasDivergenceEvidence;

@@ -6,7 +6,7 @@ import com.lucerna.exchange.operator.execution.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** The consensus agent's copy of the engine's values after the last hashed entry. */
-public final class EngineOutlook {
+public final class EngineStatus {
     private long position;
     private long timeMs;
     private boolean hasPendingWork;

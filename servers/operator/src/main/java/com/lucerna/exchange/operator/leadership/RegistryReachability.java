@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Tracks which operators reach the registry. Only the leader logs its deposits and announcements. */
-public final class RegistryReach {
+public final class RegistryReachability {
     private static final long MAX_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** Exceeds the spread of the times at which the operators notice that the registry has stopped or returned. */
@@ -16,12 +16,12 @@ public final class RegistryReach {
     private long silenceNs;
     private long cutOffNs;
 
-    public RegistryReach(int operatorCount, LongSupplier pollCount) {
+    public RegistryReachability(int operatorCount, LongSupplier pollCount) {
         this.pollCount = pollCount;
         isReachedByPeer = new boolean[operatorCount];
     }
 
-    public void recordPeerReach(int peerId, boolean isReached) {
+    public void recordPeerReachability(int peerId, boolean isReached) {
         isReachedByPeer[peerId] = isReached;
     }
 

@@ -11,12 +11,12 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures this operator's {@link Fitness}, holds that of its peers, and as the leader hands over to a better one. */
-public final class FitnessMonitor {
-    /** The interval of {@link #sampleFitness}. A later call shows that the thread was not running. */
+/** Measures this operator's {@link NodeHealth}, holds that of its peers, and as the leader transfers leadership to a better one. */
+public final class NodeHealthMonitor {
+    /** The interval of {@link #sampleHealth}. A later call shows that the thread was not running. */
     public static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final Logger LOG = LoggerFactory.getLogger(FitnessMonitor.class);
+    private static final Logger LOG = LoggerFactory.getLogger(NodeHealthMonitor.class);
     private static final long SMOOTHING_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** How long a fault lasts before it is reported, so that a failover or a reconnect raises no alarm. */
@@ -24,8 +24,8 @@ public final class FitnessMonitor {
 
     private final OperatorSpec spec;
     private final RaftNode raft;
-    private final GatewayReach gateways;
-    private final RegistryReach registry;
+    private final GatewayReachability gateways;
+    private final RegistryReachability registry;
 
     /** The total size of the verified entries that this operator appended. */
     private final LongSupplier verifiedBytes;
@@ -33,8 +33,8 @@ public final class FitnessMonitor {
     private final SuccessorChooser chooser;
     private final FailureRecord failure = new FailureRecord();
     private final SurgeDetector surge = new SurgeDetector();
-    private final Fitness[] peers;
-    private final Fitness[] candidates;
+    private final NodeHealth[] peers;
+    private final NodeHealth[] candidates;
     private final long[] reportTimesNs;
     private final LinkProbe[] probes;
     private final long[] peerDelaysNs;
@@ -43,11 +43,11 @@ public final class FitnessMonitor {
     private long lastLeaderContactNs;
     private long lastFullReachNs;
 
-    public FitnessMonitor(
+    public NodeHealthMonitor(
             OperatorSpec spec,
             RaftNode raft,
-            GatewayReach gateways,
-            RegistryReach registry,
+            GatewayReachability gateways,
+            RegistryReachability registry,
             LongSupplier verifiedBytes,
             long nowNs) {
         this.verifiedBytes = verifiedBytes;
@@ -56,8 +56,8 @@ public final class FitnessMonitor {
         this.gateways = gateways;
         this.registry = registry;
         chooser = new SuccessorChooser(spec.getElectionTimeoutNs());
-        peers = new Fitness[spec.getOperatorCount()];
-        candidates = new Fitness[peers.length];
+        peers = new NodeHealth[spec.getOperatorCount()];
+        candidates = new NodeHealth[peers.length];
         reportTimesNs = new long[peers.length];
         probes = new LinkProbe[peers.length];
         peerDelaysNs = new long[peers.length];
@@ -70,26 +70,26 @@ public final class FitnessMonitor {
     }
 
     public void resetPeer(int peerId) {
-        peers[peerId] = Fitness.UNKNOWN;
+        peers[peerId] = NodeHealth.UNKNOWN;
         probes[peerId] = new LinkProbe();
-        registry.recordPeerReach(peerId, false);
+        registry.recordPeerReachability(peerId, false);
     }
 
     public LinkProbe getProbe(int peerId) {
         return probes[peerId];
     }
 
-    public void recordPeerFitness(int peerId, Fitness fitness, long nowNs) {
-        peers[peerId] = fitness;
+    public void recordPeerHealth(int peerId, NodeHealth health, long nowNs) {
+        peers[peerId] = health;
         reportTimesNs[peerId] = nowNs;
     }
 
     /** Returns what this operator tells its peers. */
-    public Fitness describeFitness(boolean canLead) {
-        return new Fitness(canLead, gateways.getStableCount(), meanDelayNs, failure.getDelayNs());
+    public NodeHealth describeHealth(boolean canLead) {
+        return new NodeHealth(canLead, gateways.getStableCount(), meanDelayNs, failure.getDelayNs());
     }
 
-    public void sampleFitness(boolean hasLogSpace, long nowNs) {
+    public void sampleHealth(boolean hasLogSpace, long nowNs) {
         long elapsedNs = nowNs - lastSampleNs;
         lastSampleNs = nowNs;
         gateways.sampleConnections(nowNs);
@@ -113,7 +113,7 @@ public final class FitnessMonitor {
         if (raft.canPropose()) {
             chooser.setLoadSurging(surge.addSample(verifiedBytes.getAsLong(), elapsedNs));
             chooser.limitUnreachedEvidence(gateways.getLongestUnreachedNs(getMaxPeerShardCount()));
-            compareWithPeers(new Fitness(hasLogSpace, gateways.getReachedCount(), delayNs, 0), elapsedNs);
+            compareWithPeers(new NodeHealth(hasLogSpace, gateways.getReachedCount(), delayNs, 0), elapsedNs);
         } else {
             chooser.clearEvidence();
         }
@@ -122,35 +122,40 @@ public final class FitnessMonitor {
     private void expireReports(long nowNs) {
         for (int peerId = 0; peerId < peers.length; peerId++) {
             if (nowNs - reportTimesNs[peerId] > ServingStatus.INTERVAL_NS + spec.getElectionTimeoutNs()) {
-                peers[peerId] = Fitness.UNKNOWN;
-                registry.recordPeerReach(peerId, false);
+                peers[peerId] = NodeHealth.UNKNOWN;
+                registry.recordPeerReachability(peerId, false);
             }
         }
     }
 
-    private void compareWithPeers(Fitness own, long elapsedNs) {
+    private void compareWithPeers(NodeHealth own, long elapsedNs) {
         // A peer's own report does not show that its disk is stalled.
-        Arrays.setAll(candidates, peerId -> raft.isSyncingVoter(peerId) ? peers[peerId] : Fitness.UNKNOWN);
+        Arrays.setAll(candidates, peerId -> raft.isSyncingVoter(peerId) ? peers[peerId] : NodeHealth.UNKNOWN);
         SuccessorChooser.Choice choice = chooser.chooseSuccessor(own, candidates, elapsedNs);
         if (choice != null) {
-            LOG.warn("Handing over to operator id={}, because this operator {}", choice.successorId(), choice.reason());
+            LOG.warn(
+                    "Transferring leadership to operator id={}, because this operator {}",
+                    choice.successorId(),
+                    choice.reason());
             failure.recordFailure(own.serviceDelayNs(), lastSampleNs);
             boolean hasPeerFailed = Arrays.stream(peers).anyMatch(peer -> peer.failedDelayNs() > 0);
             raft.transferLeadership(choice.successorId(), choice.reason(), /* isSuccessorRequired= */ hasPeerFailed);
         } else if (registry.isCutOff()) {
-            handOverForRegistry(own);
+            transferLeadershipForRegistry(own);
         }
     }
 
     /** The successor must serve orders as well, or it would hand leadership back. */
-    private void handOverForRegistry(Fitness own) {
+    private void transferLeadershipForRegistry(NodeHealth own) {
         for (int peerId = 0; peerId < candidates.length; peerId++) {
-            Fitness peer = candidates[peerId];
+            NodeHealth peer = candidates[peerId];
             if (registry.isReachedByPeer(peerId)
                     && peer.canLead()
                     && peer.reachedShardCount() >= own.reachedShardCount()
                     && !chooser.isMuchSlower(peer.getExpectedDelayNs(), meanDelayNs)) {
-                LOG.warn("Handing over to operator id={}, because this operator does not reach the registry", peerId);
+                LOG.warn(
+                        "Transferring leadership to operator id={}, because this operator does not reach the registry",
+                        peerId);
                 raft.transferLeadership(peerId, "did not reach the registry");
                 return;
             }
@@ -172,7 +177,7 @@ public final class FitnessMonitor {
 
     private int getMaxPeerShardCount() {
         int shardCount = 0;
-        for (Fitness peer : peers) {
+        for (NodeHealth peer : peers) {
             shardCount = Math.max(shardCount, peer.reachedShardCount());
         }
         return shardCount;

@@ -5,7 +5,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.replication.state.OutputChain;
 
 /** The latest report of one operator of a later generation; link.xml describes the fields. */
-final class CandidateProgress {
+final class StandbyProgress {
     final int generation;
     final byte[] hash = new byte[OutputChain.HASH_BYTES];
     long announcementId;
@@ -17,7 +17,7 @@ final class CandidateProgress {
     boolean isReady;
     boolean isActive;
 
-    CandidateProgress(int generation) {
+    StandbyProgress(int generation) {
         this.generation = generation;
     }
 

@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.snapshot.restore;
 
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.StateFormatException;
-import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
+import com.lucerna.exchange.operator.snapshot.peer.PartialSnapshot;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
 import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
 import com.lucerna.exchange.replication.snapshot.SnapshotFrame;
@@ -16,14 +16,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads and decodes a {@link SnapshotDraft} from one peer while that peer saves it. It only saves time: a
+ * Downloads and decodes a {@link PartialSnapshot} from one peer while that peer saves it. It only saves time: a
  * {@link SnapshotLoader} continues its work if the certified manifest has the same hashes, and otherwise starts afresh.
  */
-final class DraftLoader {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DraftLoader.class);
+final class PartialSnapshotLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartialSnapshotLoader.class);
     private static final int WINDOW_CHUNKS = 8;
 
-    private final SnapshotDraft draft;
+    private final PartialSnapshot partialSnapshot;
     private final SnapshotPeer source;
     private final int connectionNumber;
     private final LoadTarget target;
@@ -33,16 +33,16 @@ final class DraftLoader {
     private int requestedCount;
     private boolean hasFailed;
 
-    DraftLoader(SnapshotDraft draft, SnapshotPeer source, LoadTarget target) {
-        this.draft = draft;
+    PartialSnapshotLoader(PartialSnapshot partialSnapshot, SnapshotPeer source, LoadTarget target) {
+        this.partialSnapshot = partialSnapshot;
         this.source = source;
         this.target = target;
         connectionNumber = source.getConnectionNumber();
-        LOGGER.info("loading a draft: epoch={} source={}", draft.epoch(), source);
+        LOGGER.info("loading a partial snapshot: epoch={} source={}", partialSnapshot.epoch(), source);
     }
 
-    SnapshotDraft getDraft() {
-        return draft;
+    PartialSnapshot getPartialSnapshot() {
+        return partialSnapshot;
     }
 
     LoadTarget getTarget() {
@@ -53,7 +53,7 @@ final class DraftLoader {
     boolean isPrefixOf(SnapshotManifest manifest) {
         int loadedCount = target.getLoadedCount();
         return !hasFailed
-                && draft.rulesVersion() == manifest.getCheckpoint().rulesVersion()
+                && partialSnapshot.rulesVersion() == manifest.getCheckpoint().rulesVersion()
                 && loadedCount <= manifest.chunks().size()
                 && receivedChunks
                         .subList(0, loadedCount)
@@ -64,7 +64,7 @@ final class DraftLoader {
     void receiveChunk(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
         int chunkIndex = receivedChunks.size();
         if (peer.equals(source)
-                && frame.epoch() == draft.epoch()
+                && frame.epoch() == partialSnapshot.epoch()
                 && frame.chunkIndex() == chunkIndex
                 && chunkIndex < requestedCount
                 && length > 0
@@ -83,7 +83,7 @@ final class DraftLoader {
             return false;
         }
         while (requestedCount < chunkIndex + WINDOW_CHUNKS) {
-            source.sendRequest(draft.epoch(), requestedCount++);
+            source.sendRequest(partialSnapshot.epoch(), requestedCount++);
         }
         if (chunkIndex == receivedChunks.size() || !target.isWriteDue()) {
             return false;
@@ -94,7 +94,11 @@ final class DraftLoader {
             target.decodeChunk(receivedChunks.get(chunkIndex), content);
         } catch (StateFormatException | IllegalArgumentException | IndexOutOfBoundsException e) {
             hasFailed = true;
-            LOGGER.warn("cannot decode chunkIndex={} of the draft of source={}: {}", chunkIndex, source, e.toString());
+            LOGGER.warn(
+                    "cannot decode chunkIndex={} of the partial snapshot of source={}: {}",
+                    chunkIndex,
+                    source,
+                    e.toString());
         }
         return true;
     }

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.consensus.RaftLog;
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.LogClock;
@@ -24,22 +24,22 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** The links from green's operators and from archives: their reports, their pins on the log, and the log export. */
-public final class CandidateLinks extends FrameListener {
+public final class StandbyLinks extends FrameListener {
     private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long ANNOUNCED_STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final class Candidate {
+    private static final class Standby {
         final Link link;
-        final CandidateProgress progress;
+        final StandbyProgress progress;
         long lastHeardNs;
         long lastStatusNs;
 
         @Nullable
         LogExport export;
 
-        Candidate(Link link, long nowNs) {
+        Standby(Link link, long nowNs) {
             this.link = link;
-            progress = new CandidateProgress(link.getPeer().generation());
+            progress = new StandbyProgress(link.getPeer().generation());
             lastHeardNs = nowNs;
             lastStatusNs = nowNs - STATUS_INTERVAL_NS;
         }
@@ -59,12 +59,12 @@ public final class CandidateLinks extends FrameListener {
     private final RaftLog log;
     private final Replica replica;
     private final ExecutionProgress executionProgress;
-    private final GatewayReach gateways;
+    private final GatewayReachability gateways;
     private final LogClock logClock;
     private final NanoClock clock;
     private final long timeoutNs;
     private final int sourceGeneration;
-    private final List<Candidate> candidates = new ArrayList<>();
+    private final List<Standby> standbys = new ArrayList<>();
     private final FrameWriter writer = new FrameWriter();
     private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder();
     private final CandidateReportDecoder reportDecoder = new CandidateReportDecoder();
@@ -75,13 +75,13 @@ public final class CandidateLinks extends FrameListener {
     private long sampledBaseEpoch;
     private long noticeTerm;
     private long noticeIndex;
-    private @Nullable CandidateProgress witnessReport;
+    private @Nullable StandbyProgress witnessReport;
 
-    public CandidateLinks(
+    public StandbyLinks(
             OperatorSpec spec,
             RaftLog log,
             Replica replica,
-            GatewayReach gateways,
+            GatewayReachability gateways,
             LogClock logClock,
             NanoClock clock) {
         this.log = log;
@@ -95,7 +95,7 @@ public final class CandidateLinks extends FrameListener {
     }
 
     /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
-    public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
+    public int serveStandbys(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
         ClusterState state = replica.getSubmittedState();
         if (replica.getBaseEpoch() != sampledBaseEpoch) {
             sampledBaseEpoch = replica.getBaseEpoch();
@@ -116,14 +116,14 @@ public final class CandidateLinks extends FrameListener {
             archivePin.recordBaseIndex(log.getBaseIndex());
         }
         int workCount = 0;
-        for (int i = 0; i < candidates.size(); i++) {
-            Candidate candidate = candidates.get(i);
-            if (candidate.export != null && isRecovered) {
-                workCount += candidate.export.sendEntries(candidate.link, nowNs, isHandoffUnderWay);
+        for (int i = 0; i < standbys.size(); i++) {
+            Standby standby = standbys.get(i);
+            if (standby.export != null && isRecovered) {
+                workCount += standby.export.sendEntries(standby.link, nowNs, isHandoffUnderWay);
             }
-            boolean isUrgent = candidate.progress.isReady && candidate.progress.announcementId != 0;
-            if (nowNs - candidate.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {
-                candidate.lastStatusNs = nowNs;
+            boolean isUrgent = standby.progress.isReady && standby.progress.announcementId != 0;
+            if (nowNs - standby.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {
+                standby.lastStatusNs = nowNs;
                 ArchivePin.Status archives = archivePin.getStatus();
                 writer.begin(statusEncoder)
                         .archiveMode(archives.coverage().mode())
@@ -141,21 +141,21 @@ public final class CandidateLinks extends FrameListener {
                         .reachedShardCount(gateways.getStableCount())
                         .noticeTerm(noticeTerm)
                         .noticeIndex(noticeIndex);
-                writer.send(candidate.link, statusEncoder);
+                writer.send(standby.link, statusEncoder);
             }
-            candidate.link.flush();
-            if (nowNs - candidate.lastHeardNs > timeoutNs) {
-                candidate.link.close();
+            standby.link.flush();
+            if (nowNs - standby.lastHeardNs > timeoutNs) {
+                standby.link.close();
             }
         }
         return workCount;
     }
 
-    /** Returns whether a candidate or an archive still needs entries of {@code epoch} or earlier. */
+    /** Returns whether a standby or an archive still needs entries of {@code epoch} or earlier. */
     public boolean isPinning(long epoch) {
-        for (int i = 0; i < candidates.size(); i++) {
-            CandidateProgress progress = candidates.get(i).progress;
-            if (!candidates.get(i).isArchive() && !progress.isActive && progress.neededEpoch <= epoch) {
+        for (int i = 0; i < standbys.size(); i++) {
+            StandbyProgress progress = standbys.get(i).progress;
+            if (!standbys.get(i).isArchive() && !progress.isActive && progress.neededEpoch <= epoch) {
                 return true;
             }
         }
@@ -166,7 +166,7 @@ public final class CandidateLinks extends FrameListener {
         return archivePin;
     }
 
-    /** Asks the candidates, in each further status, to have a gateway witness this committed entry. Index 0 ends that. */
+    /** Asks the standbys, in each further status, to have a gateway witness this committed entry. Index 0 ends that. */
     void requestWitness(long term, long logIndex) {
         noticeTerm = term;
         noticeIndex = logIndex;
@@ -174,17 +174,17 @@ public final class CandidateLinks extends FrameListener {
 
     /** Returns the successor's report of a witness for the requested entry, if one has arrived since the last call. */
     @Nullable
-    CandidateProgress pollWitnessReport() {
-        CandidateProgress report = witnessReport;
+    StandbyProgress pollWitnessReport() {
+        StandbyProgress report = witnessReport;
         witnessReport = null;
         return report;
     }
 
-    /** Returns the connected candidate generations that a shard of this operator could not use. */
+    /** Returns the connected standby generations that a shard of this operator could not use. */
     public List<Integer> listUnusableGenerations() {
-        return candidates.stream()
-                .filter(candidate -> !candidate.isArchive())
-                .map(candidate -> candidate.progress.generation)
+        return standbys.stream()
+                .filter(standby -> !standby.isArchive())
+                .map(standby -> standby.progress.generation)
                 .filter(gateways::hasStableObjector)
                 .distinct()
                 .toList();
@@ -195,10 +195,10 @@ public final class CandidateLinks extends FrameListener {
      * while a shard could not use that cluster, which may run a release that does not check this itself.
      */
     @Nullable
-    CandidateProgress findReadyReport(HandoffPlan plan) {
-        CandidateProgress best = null;
-        for (int i = 0; i < candidates.size(); i++) {
-            CandidateProgress progress = candidates.get(i).progress;
+    StandbyProgress findReadyReport(HandoffPlan plan) {
+        StandbyProgress best = null;
+        for (int i = 0; i < standbys.size(); i++) {
+            StandbyProgress progress = standbys.get(i).progress;
             if (progress.isReady
                     && progress.generation == plan.generation()
                     && progress.announcementId == plan.announcementId()
@@ -216,26 +216,26 @@ public final class CandidateLinks extends FrameListener {
 
     @Override
     public void onOpen(Link link) {
-        var candidate = new Candidate(link, clock.nanoTime());
-        link.setAttachment(candidate);
-        candidates.add(candidate);
+        var standby = new Standby(link, clock.nanoTime());
+        link.setAttachment(standby);
+        standbys.add(standby);
     }
 
     @Override
     protected void handleFrame(Link link, Frame frame) {
-        if (!(link.getAttachment() instanceof Candidate candidate)) {
+        if (!(link.getAttachment() instanceof Standby standby)) {
             return;
         }
-        candidate.lastHeardNs = clock.nanoTime();
+        standby.lastHeardNs = clock.nanoTime();
         if (frame.getTemplateId()
-                == (candidate.isArchive() ? CandidateReportDecoder.TEMPLATE_ID : ArchiveReportDecoder.TEMPLATE_ID)) {
+                == (standby.isArchive() ? CandidateReportDecoder.TEMPLATE_ID : ArchiveReportDecoder.TEMPLATE_ID)) {
             throw frame.createUnexpectedError();
         }
         switch (frame.getTemplateId()) {
             case ArchiveReportDecoder.TEMPLATE_ID ->
                 applyArchiveReport(link.getPeer().id(), frame.decode(archiveReportDecoder));
-            case CandidateReportDecoder.TEMPLATE_ID -> applyReport(candidate.progress, frame.decode(reportDecoder));
-            case ExportRequestDecoder.TEMPLATE_ID -> updateExport(candidate, frame.decode(requestDecoder));
+            case CandidateReportDecoder.TEMPLATE_ID -> applyReport(standby.progress, frame.decode(reportDecoder));
+            case ExportRequestDecoder.TEMPLATE_ID -> updateExport(standby, frame.decode(requestDecoder));
             default -> throw frame.createUnexpectedError();
         }
     }
@@ -258,7 +258,7 @@ public final class CandidateLinks extends FrameListener {
         }
     }
 
-    private void applyReport(CandidateProgress progress, CandidateReportDecoder report) {
+    private void applyReport(StandbyProgress progress, CandidateReportDecoder report) {
         progress.copyFrom(report);
         if (progress.isActive) {
             replica.getControlEntries().recordSuccessorClaim(progress.generation);
@@ -269,23 +269,23 @@ public final class CandidateLinks extends FrameListener {
         }
     }
 
-    private void updateExport(Candidate candidate, ExportRequestDecoder request) {
-        if (candidate.export == null || candidate.export.getStreamId() != request.streamId()) {
-            candidate.stopExport();
+    private void updateExport(Standby standby, ExportRequestDecoder request) {
+        if (standby.export == null || standby.export.getStreamId() != request.streamId()) {
+            standby.stopExport();
             if (request.fromPosition() > 0) {
-                candidate.export = new LogExport(request.streamId(), request.fromPosition(), log, replica);
+                standby.export = new LogExport(request.streamId(), request.fromPosition(), log, replica);
             }
         }
-        if (candidate.export != null) {
-            candidate.export.setByteLimit(request.byteLimit());
+        if (standby.export != null) {
+            standby.export.setByteLimit(request.byteLimit());
         }
     }
 
     @Override
     public void onClose(Link link, String reason) {
-        if (link.getAttachment() instanceof Candidate candidate) {
-            candidate.stopExport();
-            candidates.remove(candidate);
+        if (link.getAttachment() instanceof Standby standby) {
+            standby.stopExport();
+            standbys.remove(standby);
         }
     }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
 /** Tracks which gateway shards answer this operator, and how quickly. */
-public final class GatewayReach {
+public final class GatewayReachability {
     /** A gateway of the first release answers no probe, and sends a frame at least once a second. */
     private static final long MAX_IDLE_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -81,7 +81,7 @@ public final class GatewayReach {
     private int reachedCount;
     private int stableCount;
 
-    public GatewayReach(int shardCount, long electionTimeoutNs, NanoClock clock) {
+    public GatewayReachability(int shardCount, long electionTimeoutNs, NanoClock clock) {
         this.clock = clock;
         maxSilenceNs = electionTimeoutNs * 3 / 2;
         delaysNs = new long[shardCount];

@@ -16,12 +16,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** The {@link ReadinessDefect}s of green's operators. A leader that has one hands over to an operator that has none. */
-public final class CandidateHealth {
+public final class StandbyHealth {
     /** Twice the interval at which an idle cluster appends an entry. */
     private static final long MAX_SOURCE_SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** Exceeds the spread of the times at which the operators notice a defect that they share. */
-    private static final long HANDOVER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long LEADERSHIP_TRANSFER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** Blue measures the lag itself, and appends nothing after SEAL. */
     private static final int BLOCKING_MASK = ~ReadinessDefect.IMPORT_STALLED.bit;
@@ -40,7 +40,7 @@ public final class CandidateHealth {
     private long lastSourceProgressNs;
     private long lastFitNs;
 
-    public CandidateHealth(
+    public StandbyHealth(
             OperatorSpec spec,
             RaftNode raft,
             Replica replica,
@@ -146,15 +146,15 @@ public final class CandidateHealth {
     }
 
     /** Call it periodically on an operator whose cluster is not active yet. */
-    void handOverIfUnfit(long nowNs) {
+    void transferLeadershipIfUnhealthy(long nowNs) {
         int ownMask = getOwnMask(nowNs);
         // After SEAL, a change of leader delays the outcome unless this operator cannot receive it.
         int defectMask = isSealed() ? ownMask & ReadinessDefect.IMPORT_STALLED.bit : ownMask;
-        boolean canHandOver = defectMask != 0 && raft.canPropose();
-        int successorId = canHandOver ? findFitPeer() : RaftNode.NO_NODE;
+        boolean canTransferLeadership = defectMask != 0 && raft.canPropose();
+        int successorId = canTransferLeadership ? findFitPeer() : RaftNode.NO_NODE;
         if (successorId == RaftNode.NO_NODE) {
             lastFitNs = nowNs;
-        } else if (nowNs - lastFitNs > HANDOVER_DELAY_NS) {
+        } else if (nowNs - lastFitNs > LEADERSHIP_TRANSFER_DELAY_NS) {
             lastFitNs = nowNs;
             raft.transferLeadership(successorId, describeMask(ownMask));
         }

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.operator.handoff;
 
-import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
@@ -17,7 +17,7 @@ import com.lucerna.exchange.replication.state.OutputChain;
 import java.util.concurrent.TimeUnit;
 
 /** Decides what a green operator tells blue, and when. */
-public final class CandidateReporter {
+public final class StandbyReporter {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long ANNOUNCED_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -26,10 +26,10 @@ public final class CandidateReporter {
     private final ControlEntries controlEntries;
     private final OutputHasher hasher;
     private final ExecutionProgress progress;
-    private final CandidateHealth health;
+    private final StandbyHealth health;
     private final LogAppender appender;
     private final SnapshotService snapshots;
-    private final GatewayReach gateways;
+    private final GatewayReachability gateways;
     private final String membershipDigest;
     private final byte[] hash = new byte[OutputChain.HASH_BYTES];
     private int sourceShardCount;
@@ -39,13 +39,13 @@ public final class CandidateReporter {
     private long witnessedTerm;
     private long witnessedIndex;
 
-    public CandidateReporter(
+    public StandbyReporter(
             OperatorSpec spec,
             Replica replica,
-            CandidateHealth health,
+            StandbyHealth health,
             LogAppender appender,
             SnapshotService snapshots,
-            GatewayReach gateways,
+            GatewayReachability gateways,
             long nowNs) {
         this.spec = spec;
         this.replica = replica;
