@@ -7,11 +7,11 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
@@ -45,7 +45,14 @@ final class RecordedExchange {
     RecordedExchange(Path directory) throws IOException {
         scratchDirectory = directory.resolve("scratch");
         deployment = new Deployment(
-                directory.resolve("exchange"), LeaderFixture.createSpec().exchange());
+                directory.resolve("exchange"),
+                new ExchangeConfig(
+                        1,
+                        "test",
+                        "00".repeat(32),
+                        10_000,
+                        new ExchangeConfig.RegistryConfig("localhost", 6, 7, false),
+                        List.of(new ExchangeConfig.GatewayConfig("localhost", 8, 9, 10, 1))));
         deployment.saveCluster(new ClusterConfig(
                 1,
                 1,
