@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
@@ -27,7 +28,8 @@ public final class ExchangeState {
     private final Table treeNodes = SortedIndex.createNodeTable(store, MAX_TREE_NODE_COUNT);
 
     public final Accounts accounts = new Accounts(store);
-    public final KnownOrders knownOrders = new KnownOrders(store, global, () -> hasRules(RulesVersion.V3));
+    public final KnownOrders knownOrders =
+            new KnownOrders(store, global, () -> getRules().limitsKnownOrders());
     public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
     public final OpenOrders openOrders =
             new OpenOrders(store, knownOrders, lastOrderEvents, accounts, treeNodes, global);
@@ -39,25 +41,24 @@ public final class ExchangeState {
     /** Whether the present batch has had a {@code MemoryPressureInput}. No snapshot needs it. */
     public boolean hasMemoryPressure;
 
-    private int rulesVersion;
+    private Rules rules;
 
     public ExchangeState(int rulesVersion) {
-        this.rulesVersion = rulesVersion;
+        rules = new Rules(rulesVersion);
     }
 
-    /** Returns the version of the rules in force. Every rule and encoding that differs between versions reads it here. */
+    /** Returns the version of the rules in force. It selects the state format and the schema version. */
     public int getRulesVersion() {
-        return rulesVersion;
+        return rules.version();
     }
 
-    /** Returns whether the rules that {@code firstRulesVersion} introduced are in force. */
-    public boolean hasRules(int firstRulesVersion) {
-        return rulesVersion >= firstRulesVersion;
+    public Rules getRules() {
+        return rules;
     }
 
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
-        if (rulesVersion < this.rulesVersion) {
+        if (rulesVersion < rules.version()) {
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();
                 knownOrders.clearPressureAttributes();
@@ -83,7 +84,7 @@ public final class ExchangeState {
                 markets.haltRetiredMarkets();
             }
         }
-        this.rulesVersion = rulesVersion;
+        rules = new Rules(rulesVersion);
     }
 
     private void clearDeferrals() {

@@ -47,7 +47,7 @@ public final class KnownOrders {
 
     private final HashIndex orderByClientId;
     private final long global;
-    private final BooleanSupplier hasRulesV3;
+    private final BooleanSupplier limitsKnownOrders;
     private final long hashSeed;
     private final Prefetcher prefetcher = new Prefetcher();
 
@@ -60,9 +60,9 @@ public final class KnownOrders {
 
     private int rejectionCount;
 
-    KnownOrders(Store store, long global, BooleanSupplier hasRulesV3) {
+    KnownOrders(Store store, long global, BooleanSupplier limitsKnownOrders) {
         this.global = global;
-        this.hasRulesV3 = hasRulesV3;
+        this.limitsKnownOrders = limitsKnownOrders;
         table = new Table(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
         conditions = new Table(store, ConditionRecord.LAYOUT, MAX_RECORD_COUNT);
         orderById =
@@ -162,7 +162,7 @@ public final class KnownOrders {
     void retainClosedOrder(long order) {
         OrderRecord.CLOSE_TIME_MS.set(order, RuleClocks.getServiceMs(global));
         appendClosedOrder(order);
-        if (closedOrders.getOrderCount() > EngineLimits.MAX_CLOSED_ORDERS && !hasRulesV3.getAsBoolean()) {
+        if (closedOrders.getOrderCount() > EngineLimits.MAX_CLOSED_ORDERS && !limitsKnownOrders.getAsBoolean()) {
             forgetOldestOrder(closedOrders);
         }
     }
@@ -179,7 +179,7 @@ public final class KnownOrders {
 
     /** Returns whether a new order must be rejected, since no closed order is forgotten early to make room for it. */
     public boolean isFull() {
-        return table.getRecordCount() >= EngineLimits.MAX_KNOWN_ORDERS && hasRulesV3.getAsBoolean();
+        return table.getRecordCount() >= EngineLimits.MAX_KNOWN_ORDERS && limitsKnownOrders.getAsBoolean();
     }
 
     /** Returns whether the account has so many closed orders of the web API that a new one must be rejected. */
@@ -212,7 +212,7 @@ public final class KnownOrders {
     /** Forgets one slice of each FIFO's orders whose retention has ended. */
     public void forgetClosedOrders(int inputBytes) {
         int maxCount = BASE_FORGOTTEN_ORDERS_PER_BATCH
-                + (hasRulesV3.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
+                + (limitsKnownOrders.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
         forgetDueOrders(closedOrders, maxCount);
         forgetDueOrders(closedWebOrders, maxCount);
     }

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.engine.RulesVersion;
-
 /** Gives traders time to add margin after an outage, during which prices moved and they could not act. */
 public final class OutageGrace {
     /** A working cluster logs a batch at least twice a second. */
@@ -13,7 +11,7 @@ public final class OutageGrace {
 
     /** Starts or ends the grace period for a batch at {@code steadyMs}, before the state takes that time. */
     static void updateGrace(ExchangeState state, long steadyMs, long elapsedMs) {
-        if (state.hasRules(RulesVersion.V4) && GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.get(state.global) == 0) {
+        if (state.getRules().detectsServiceOutages() && GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.get(state.global) == 0) {
             GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.set(state.global, steadyMs);
         }
         long servedTimeMs = GlobalRecord.SERVED_TIME_MS.get(state.global);
@@ -29,7 +27,7 @@ public final class OutageGrace {
     /** Counts the present batch as one in which clients are served, and returns the previous time of that. */
     public static long recordService(ExchangeState state) {
         long previousTimeMs = GlobalRecord.SERVED_TIME_MS.get(state.global);
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.getRules().detectsServiceOutages()) {
             GlobalRecord.SERVED_TIME_MS.set(state.global, state.getSteadyMs());
         }
         return previousTimeMs == 0 ? state.getSteadyMs() : previousTimeMs;
@@ -48,7 +46,7 @@ public final class OutageGrace {
 
     /** Must precede each login and each list of requests, which show that a gateway works. */
     public static void recordClientInput(ExchangeState state) {
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.getRules().detectsServiceOutages()) {
             GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.set(state.global, state.getSteadyMs());
             GlobalRecord.ARE_GATEWAYS_LOST.set(state.global, 0);
         }
@@ -56,7 +54,9 @@ public final class OutageGrace {
 
     /** Must follow the loss of a shard. Each gateway reports one when it starts, so it counts only if positions exist. */
     public static void recordShardLoss(ExchangeState state) {
-        if (state.hasRules(RulesVersion.V4) && !state.sessions.hasConnectedSession() && hasOpenInterest(state)) {
+        if (state.getRules().detectsServiceOutages()
+                && !state.sessions.hasConnectedSession()
+                && hasOpenInterest(state)) {
             GlobalRecord.ARE_GATEWAYS_LOST.set(state.global, 1);
             if (isGatewayOutage(state, state.getSteadyMs())) {
                 GlobalRecord.GRACE_END_TIME_MS.set(state.global, state.getSteadyMs() + GRACE_MS);

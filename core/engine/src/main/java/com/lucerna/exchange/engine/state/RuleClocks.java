@@ -1,7 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.RulesVersion;
 
 /**
  * The times on which the rules run. Log time cannot go back, so it follows a step of the operators' clocks late, and
@@ -21,7 +20,7 @@ public final class RuleClocks {
             ExchangeState state, long batchTimeMs, long earliestOffsetMs, long latestOffsetMs) {
         long global = state.global;
         long nowMs = Math.max(batchTimeMs, state.getNowMs());
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().hasClockOffsets()) {
             boolean isValid =
                     -nowMs < earliestOffsetMs && earliestOffsetMs <= latestOffsetMs && latestOffsetMs <= MAX_OFFSET_MS;
             long earliestMs = nowMs + (isValid ? earliestOffsetMs : 0);
@@ -32,7 +31,7 @@ public final class RuleClocks {
             long latestMs = Math.max(earliestMs, nowMs + (isValid ? latestOffsetMs : 0));
 
             boolean isStepUndone =
-                    state.hasRules(RulesVersion.V4) && state.unconfirmedStep.updateStep(earliestMs, latestMs);
+                    state.getRules().undoesClockSteps() && state.unconfirmedStep.updateStep(earliestMs, latestMs);
             long elapsedMs = computeElapsedMs(state, latestMs, isStepUndone);
             long steadyMs = getSteadyMs(global) + elapsedMs;
             OutageGrace.updateGrace(state, steadyMs, elapsedMs);
@@ -49,7 +48,7 @@ public final class RuleClocks {
     private static long computeElapsedMs(ExchangeState state, long latestMs, boolean isStepUndone) {
         long backwardMs = getEarliestMs(state.global) - latestMs;
         if (backwardMs > 0) {
-            return state.hasRules(RulesVersion.V4) && backwardMs < OutageGrace.MIN_OUTAGE_MS ? 0 : backwardMs;
+            return state.getRules().undoesClockSteps() && backwardMs < OutageGrace.MIN_OUTAGE_MS ? 0 : backwardMs;
         }
         return isStepUndone ? -backwardMs : Math.max(0, latestMs - getLatestMs(state.global));
     }

@@ -6,7 +6,6 @@ import static com.lucerna.exchange.engine.trading.market.InvalidParameterExcepti
 
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.KeyListener;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -96,7 +95,7 @@ final class Administration {
         if (!isSigned(administer)) {
             return ResultCode.BAD_SIGNATURE;
         }
-        if (state.hasRules(RulesVersion.V3)
+        if (state.getRules().limitsAdminSequenceGap()
                 && administer.adminSequence()
                         > Math.max(MAX_SKIPPED_SEQUENCE, GlobalRecord.ADMIN_SEQUENCE.get(state.global)) + 1) {
             return ResultCode.LIMIT_EXCEEDED;
@@ -119,7 +118,7 @@ final class Administration {
     }
 
     private ResultCode rejectField(int fieldId, CommandResult result) {
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().reportsInvalidField()) {
             result.setInvalidFieldId(fieldId);
         }
         return ResultCode.INVALID_PARAMETER;

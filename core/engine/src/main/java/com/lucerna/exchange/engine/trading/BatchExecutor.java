@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -129,7 +128,7 @@ public final class BatchExecutor {
         boolean hasInputs = input.countMessages(list, length) > 0;
         advanceClocks(timeMs, hasInputs, list + MessageList.LENGTH_BYTES);
         previousServedTimeMs = OutageGrace.recordService(state);
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().tracksLastOrderEvents()) {
             state.lastOrderEvents.startTracking();
         }
 

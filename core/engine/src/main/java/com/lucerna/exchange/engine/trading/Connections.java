@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -146,7 +145,7 @@ final class Connections {
         if (isConnected(session)) {
             emitSessionEnded(session, SessionEndReason.SUPERSEDED);
         }
-        if (state.hasRules(RulesVersion.V4)
+        if (state.getRules().recordsSupersessions()
                 && isConnected(session)
                 && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
             sessions.setSupersession(session, state.getSteadyMs(), GlobalRecord.LAST_ORDER_ID.get(state.global));

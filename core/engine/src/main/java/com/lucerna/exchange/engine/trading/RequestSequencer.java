@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
@@ -86,13 +85,14 @@ final class RequestSequencer {
                 continue;
             }
             SessionRecord.LAST_SEQUENCE.set(session, sequence);
-            if (SessionRecord.RESULT_COUNT.get(session) >= results.getWindowSize() && state.hasRules(RulesVersion.V4)) {
+            if (SessionRecord.RESULT_COUNT.get(session) >= results.getWindowSize()
+                    && state.getRules().keepsFullSessionWindow()) {
                 // A skipped number needs no stored result.
                 emitMissingResult(frame, sequence, shardId, ResultCode.NOT_EXECUTED);
                 continue;
             }
             long record = results.appendResult(session, sequence, GlobalRecord.POSITION.get(global));
-            ResultRecord.TIME_MS.set(record, state.hasRules(RulesVersion.V3) ? state.getNowMs() : 0);
+            ResultRecord.TIME_MS.set(record, state.getRules().storesResultTime() ? state.getNowMs() : 0);
             result.beginCommand(record);
             result.endCommand(isExpired ? ResultCode.EXPIRED : dispatcher.executeCommand(session, command));
             events.emitResult(shardId, WireFields.SESSION_ID.get(frame), connectionId, record, result.getWorkCount());
@@ -113,7 +113,8 @@ final class RequestSequencer {
             return IgnoreReason.OUT_OF_ORDER;
         }
         int newCount = Math.clamp(firstSequence + commandCount - 1 - lastSequence, 0, commandCount);
-        int windowSize = state.hasRules(RulesVersion.V4) ? Limits.SESSION_WINDOW_SIZE : results.getWindowSize();
+        int windowSize =
+                state.getRules().keepsFullSessionWindow() ? Limits.SESSION_WINDOW_SIZE : results.getWindowSize();
         int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - windowSize;
         boolean hasRoom = excessCount <= 0
                 || newCount == 0

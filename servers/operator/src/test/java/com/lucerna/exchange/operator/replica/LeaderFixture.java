@@ -142,8 +142,8 @@ public final class LeaderFixture implements AutoCloseable {
                 standbys);
         verifier = new OutputVerifier(spec, raft, replica, peers);
         appender = new LogAppender(spec, raft, replica, metrics);
-        coordinator = new HandoffCoordinator(
-                spec.settings(), raft, replica, appender, standbys, registry, snapshots, clock);
+        coordinator =
+                new HandoffCoordinator(spec.settings(), raft, replica, appender, standbys, registry, snapshots, clock);
         logClock.recordPeerTime(1, getTimeMs(), 0, 0);
         long logBudgetBytes = logFreeBytes;
         sequencer = new Sequencer(

@@ -40,7 +40,7 @@ final class NextRelease {
             new Edit(
                     "Matcher.java",
                     "trade.computeTakerFee()",
-                    "(state.hasRules(" + RULES_VERSION + ") ? trade.chargeRisingFee() : %s)"),
+                    "(state.getRulesVersion() >= " + RULES_VERSION + " ? trade.chargeRisingFee() : %s)"),
             new Edit("Trade.java", "public long computeTakerFee() {", """
                     public long chargeRisingFee() {
                         return computeFee(MarketRecord.TAKER_FEE_PPM.get(market.record)

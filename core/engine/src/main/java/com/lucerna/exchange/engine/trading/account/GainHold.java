@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.account;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -60,7 +59,8 @@ public final class GainHold {
      * create a deficit. The caller requests a risk scan.
      */
     public void holdBeforeChange(Market market) {
-        if (MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0 && state.hasRules(RulesVersion.V4)) {
+        if (MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0
+                && state.getRules().holdsGainsOnMarketChange()) {
             holdForNextScan();
         }
     }
@@ -68,14 +68,16 @@ public final class GainHold {
     /** Records that a long lot of a writable market gains {@code nanoticks}. It must precede a change of the mark. */
     public void recordMove(Market market, long nanoticks) {
         long record = market.record;
-        if (nanoticks == 0 || MarketRecord.OPEN_INTEREST_LOTS.get(record) == 0 || !state.hasRules(RulesVersion.V3)) {
+        if (nanoticks == 0
+                || MarketRecord.OPEN_INTEREST_LOTS.get(record) == 0
+                || !state.getRules().holdsGains()) {
             return;
         }
         long limit = MarketRecord.MAX_PRICE_TICKS.get(record) * MAX_DRIFT_PER_PRICE_TICK;
         MarketRecord.SCAN_DRIFT.set(record, Math.clamp(MarketRecord.SCAN_DRIFT.get(record) + nanoticks, -limit, limit));
         long drift = Math.clamp(MarketRecord.DRIFT.get(record) + nanoticks, -limit, limit);
         if ((!isActive() && isLargeDrift(market, drift))
-                || ((isActive() || state.hasRules(RulesVersion.V4))
+                || ((isActive() || state.getRules().holdsGainsOnScanDrift())
                         && isLargeDrift(market, MarketRecord.SCAN_DRIFT.get(record)))) {
             holdForNextScan();
         }
@@ -84,7 +86,7 @@ public final class GainHold {
     }
 
     private boolean isLargeDrift(Market market, long drift) {
-        int marginPpm = state.hasRules(RulesVersion.V4)
+        int marginPpm = state.getRules().capsLargeDriftThreshold()
                 ? Math.min(market.getMinMarginPpm(), MAX_LARGE_DRIFT_MARGIN_PPM)
                 : market.getMinMarginPpm();
         return Math.abs(drift) > LARGE_DRIFT_PER_MARGIN_PPM * marginPpm * market.getMarkTicks();
@@ -103,7 +105,9 @@ public final class GainHold {
     void recordInsurance(long account, long payment, long newEquity) {
         addOffset(
                 AccountRecord.ACCOUNT_ID.get(account),
-                state.hasRules(RulesVersion.V4) ? Math.min(payment, newEquity - computeGain(account)) : payment);
+                state.getRules().capsGainOffsetAtEquity()
+                        ? Math.min(payment, newEquity - computeGain(account))
+                        : payment);
     }
 
     public void addOffset(int accountId, long amount) {
@@ -165,13 +169,13 @@ public final class GainHold {
     }
 
     private void raiseStage(int stage) {
-        if (!isActive() && state.hasRules(RulesVersion.V4)) {
+        if (!isActive() && state.getRules().resetsDriftAtHoldStart()) {
             // The offsets omit earlier fills, so the gains must omit earlier moves.
             for (Market market : state.markets.getListedMarkets()) {
                 market.updateField(MarketRecord.DRIFT, 0);
             }
         }
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().holdsGains()) {
             GlobalRecord.HOLD_NUMBER.add(global, isActive() ? 0 : 1);
             GlobalRecord.HOLD_STAGE.set(global, Math.max(GlobalRecord.HOLD_STAGE.get(global), stage));
         }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.account;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -96,7 +95,7 @@ public final class Ledger {
         if (MarketRecord.FUNDING_DUST.add(market.record, dust) >= Arithmetic.BILLION) {
             MarketRecord.FUNDING_DUST.add(market.record, -Arithmetic.BILLION);
             accounts.addCash(insuranceAccount, 1);
-            if (state.hasRules(RulesVersion.V3)) {
+            if (state.getRules().reportsFundingRemainder()) {
                 events.emitBalanceEvent(insuranceAccount, market.id, BalanceReason.FUNDING, 1);
             }
         }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.account;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -164,7 +163,7 @@ public final class MarginCalculator {
      * that a small move of another market bankrupts it before the scan arrives.
      */
     public void holdGainsIfUnderMargin(long position) {
-        if (state.hasRules(RulesVersion.V4)
+        if (state.getRules().holdsGainsUnderMargin()
                 && !meetsMaintenanceMargin(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)))) {
             hold.holdForNextScan();
             state.requestRiskScan();
@@ -190,7 +189,8 @@ public final class MarginCalculator {
         int markTicks = market.getMarkTicks();
         long newPositionMargin = market.computeMaintenanceMargin(newLots, markTicks);
         long minEquity = getMinEquity(account) + pendingEquity + equityChange;
-        boolean needsFullCollateral = !markets.areAllLive(state.getSteadyMs()) && state.hasRules(RulesVersion.V3);
+        boolean needsFullCollateral =
+                !markets.areAllLive(state.getSteadyMs()) && state.getRules().requiresNonLiveCollateral();
         if (!needsFullCollateral
                 && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
                 && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
@@ -210,7 +210,7 @@ public final class MarginCalculator {
                                 + computeCollateral(market, newLots)) {
             return false;
         }
-        if (isReducing && needsFullCollateral && state.hasRules(RulesVersion.V4)) {
+        if (isReducing && needsFullCollateral && state.getRules().protectsNonLiveCollateral()) {
             // The collateral of other positions that cannot be liquidated is not this fill's to lose.
             boolean isLive = market.isLive(state.getSteadyMs());
             long nonLiveNotional =
@@ -236,7 +236,7 @@ public final class MarginCalculator {
     /** Returns the withdrawable amount of the account that was evaluated last. */
     public long computeWithdrawable(long account, long initialMargin) {
         long retained = Math.max(initialMargin, Math.ceilDiv(grossNotional, 10));
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().requiresNonLiveCollateral()) {
             retained = Math.max(retained, computeCollateral(account));
         }
         long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
@@ -279,7 +279,7 @@ public final class MarginCalculator {
         if (oldEquity >= oldMargin) {
             return newMargin;
         }
-        if (!state.hasRules(RulesVersion.V3)) {
+        if (!state.getRules().scalesEquityOfReducingFill()) {
             return newMargin + oldEquity - oldMargin;
         }
         return oldEquity <= 0 ? 0 : Arithmetic.multiplyDivideUp(oldEquity, newMargin, oldMargin);

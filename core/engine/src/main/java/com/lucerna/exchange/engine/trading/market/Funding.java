@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.market;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
@@ -108,7 +107,7 @@ public final class Funding {
     /** Returns whether the rate must wait until a risk scan has settled the earlier ones, so that no payment overflows. */
     private boolean exceedsUnsettledLimit(Market market, long ratePpb) {
         long change = Math.abs(MarketRecord.INDEX_PRICE_TICKS.get(market.record) * ratePpb);
-        return state.hasRules(RulesVersion.V3)
+        return state.getRules().limitsUnsettledFunding()
                 && MarketRecord.UNSETTLED_FUNDING.get(market.record) + change > getIndexLimit(market);
     }
 
@@ -120,11 +119,12 @@ public final class Funding {
         long indexTicks = MarketRecord.INDEX_PRICE_TICKS.get(market.record);
         // The index may wrap around, because payments use only its differences.
         long fundingIndex = MarketRecord.FUNDING_INDEX.get(market.record) + indexTicks * ratePpb;
-        if (indexTicks == 0 || (!state.hasRules(RulesVersion.V3) && Math.abs(fundingIndex) > getIndexLimit(market))) {
+        if (indexTicks == 0
+                || (!state.getRules().limitsUnsettledFunding() && Math.abs(fundingIndex) > getIndexLimit(market))) {
             return;
         }
         market.prepareWrite();
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().limitsUnsettledFunding()) {
             MarketRecord.UNSETTLED_FUNDING.add(market.record, Math.abs(indexTicks * ratePpb));
             MarketRecord.SCAN_FUNDING.add(market.record, Math.abs(indexTicks * ratePpb));
         }
@@ -141,7 +141,7 @@ public final class Funding {
         long periodRatePpb = premiumPpb
                 + Math.clamp(INTEREST_PPB - premiumPpb, -MAX_INTEREST_ADJUSTMENT_PPB, MAX_INTEREST_ADJUSTMENT_PPB);
         long maxRatePpb = 1000L * MarketRecord.MAX_FUNDING_RATE_PPM.get(record);
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().capsFundingRateByMargin()) {
             maxRatePpb = Math.min(maxRatePpb, 1000L * market.getCapMarginPpm() / MARGIN_PER_MAX_RATE);
         }
         return Math.clamp(
@@ -152,11 +152,11 @@ public final class Funding {
     private long findImpactPrice(Market market, int side, long indexTicks) {
         BookSide book = market.getBook(side);
         long missingNotional = MarketRecord.IMPACT_NOTIONAL.get(market.record);
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.getRules().pricesFromLiveOrders()) {
             return findLiveImpactPrice(market, book, missingNotional, indexTicks);
         }
         int levelId = book.getBestLevelId();
-        int maxLevelCount = state.hasRules(RulesVersion.V3) ? Integer.MAX_VALUE : V2_IMPACT_LEVEL_COUNT;
+        int maxLevelCount = state.getRules().readsAllImpactLevels() ? Integer.MAX_VALUE : V2_IMPACT_LEVEL_COUNT;
         for (int i = 0; i < maxLevelCount && levelId != BookSide.NO_LEVEL; i++) {
             int priceTicks = book.getPriceTicks(levelId);
             if (book.isWorsePrice(priceTicks, (int) indexTicks)) {

@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading.market;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkRange;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -44,7 +43,7 @@ public final class MarketListing {
         Market market = state.markets.findMarket(command.marketId());
         checkField(
                 SetMarketDecoder.symbolId(),
-                !state.hasRules(RulesVersion.V4) || keepsSymbolsUnambiguous(symbol, market));
+                !state.getRules().fixesSymbolAtListing() || keepsSymbolsUnambiguous(symbol, market));
         int maxPriceTicks = selectMaxPrice(command, market);
         if (market == null) {
             long record = state.markets.table.allocateRecord();

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.market;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
@@ -68,7 +67,7 @@ public final class PriceOracle {
     boolean isMarkFrozen(Market market) {
         return !market.hasMode(MarketMode.OPEN)
                 && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0
-                && state.hasRules(RulesVersion.V3);
+                && state.getRules().freezesMarkUnlessOpen();
     }
 
     /** Moves the mark of a writable market that has reopened to its index. */
@@ -80,7 +79,7 @@ public final class PriceOracle {
     /** Must precede the first move of a writable market's mark after a stale index or a frozen mark. */
     private void resumeMarket(Market market) {
         hold.holdBeforeChange(market);
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.getRules().recordsResumeTime()) {
             MarketRecord.RESUME_TIME_MS.set(market.record, state.getSteadyMs());
         }
     }
@@ -92,7 +91,7 @@ public final class PriceOracle {
         }
         MarketRecord.BASIS_MILLITICKS.set(market.record, 0);
         MarketRecord.INDEX_PRICE_TICKS.set(market.record, priceTicks);
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.getRules().clearsFundingSamplesOnPriceOverride()) {
             Funding.clearSamples(market);
         }
         hold.holdBeforeChange(market);
@@ -101,7 +100,7 @@ public final class PriceOracle {
 
     /** Applies the caps of a writable market's new parameters, so that no order trades at a mark beyond them. */
     void applyCaps(Market market, int previousMarginPpm) {
-        if (!state.hasRules(RulesVersion.V4) || market.getMarkTicks() == 0) {
+        if (!state.getRules().appliesCapsOnParameterChange() || market.getMarkTicks() == 0) {
             return;
         }
         hold.holdBeforeChange(market);
@@ -199,7 +198,7 @@ public final class PriceOracle {
 
     private long computeMaxBasisTicks(Market market) {
         int maxBasisPpm = MarketRecord.MAX_BASIS_PPM.get(market.record);
-        if (state.hasRules(RulesVersion.V3)) {
+        if (state.getRules().capsBasisByMargin()) {
             maxBasisPpm = Math.min(maxBasisPpm, market.getCapMarginPpm() / MARGIN_PER_MAX_BASIS);
         }
         return Arithmetic.scalePpmDown(MarketRecord.INDEX_PRICE_TICKS.get(market.record), maxBasisPpm);
@@ -221,7 +220,7 @@ public final class PriceOracle {
     /** From rules version 4 only an order that can trade counts, because the others would steer the mark at no risk. */
     private long findBestOrder(BookSide book) {
         long order = book.findFirstOrder(book.getBestLevelId());
-        return state.hasRules(RulesVersion.V4)
+        return state.getRules().pricesFromLiveOrders()
                 ? book.findLiveOrderFrom(order, state.openOrders, RuleClocks.getLatestMs(state.global))
                 : order;
     }

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.BookSide;
@@ -81,7 +80,7 @@ public final class EntryChecks {
             OrderRequest request, long position, Market market, ResultCode entryCode, long deferralDeadlineMs) {
         long account = accounts.getAccount(request.accountId);
         boolean isUnfilledFillOrKill = entryCode == ResultCode.FILL_OR_KILL_UNFILLED;
-        if (!state.hasRules(RulesVersion.V4)
+        if (!state.getRules().defersTriggersForCollateral()
                 || (entryCode != ResultCode.OK && !isUnfilledFillOrKill)
                 || markets.areAllLive(state.getSteadyMs())
                 || margin.computeNonLiveNotional(account) == 0) {
@@ -96,7 +95,7 @@ public final class EntryChecks {
 
     /** The checks of a new order with a trigger, which holds no margin until it fires. */
     ResultCode checkUntriggered(OrderRequest request, long position) {
-        if (!state.hasRules(RulesVersion.V3)) {
+        if (!state.getRules().limitsUntriggeredOrders()) {
             return ResultCode.OK;
         }
         int untriggeredCount = PositionRecord.UNTRIGGERED_COUNT.get(position);
@@ -113,7 +112,7 @@ public final class EntryChecks {
 
     /** It applies to existing levels too, or an account could keep open the levels that a smaller one opens for it. */
     private boolean exceedsReservedOrders(OrderRequest request) {
-        return (markets.areSharedLevelsUsed() && state.hasRules(RulesVersion.V4) && hasReservedOrders(request))
+        return (markets.areSharedLevelsUsed() && state.getRules().reservesPriceLevels() && hasReservedOrders(request))
                 || (exceedsMemory(request) && !request.hasAttribute(OrderRecord.REDUCE_ONLY));
     }
 
@@ -133,7 +132,7 @@ public final class EntryChecks {
         }
         long nowMs = RuleClocks.getLatestMs(state.global);
         long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
-        if (!state.hasRules(RulesVersion.V4) || state.openOrders.canTrade(maker, nowMs)) {
+        if (!state.getRules().ignoresLapsedMakersOnEntry() || state.openOrders.canTrade(maker, nowMs)) {
             return true;
         }
         maker = oppositeBook.getLiveOrders().findLiveOrderAfter(maker, state.openOrders, nowMs);

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
@@ -107,7 +106,7 @@ final class FillOrKillCheck {
                 stepsLeft > 0 && totalLots < neededLots;
                 stepsLeft--) {
             boolean isLapsed = maker != NO_RECORD && !state.openOrders.canTrade(maker, nowMs);
-            if (isLapsed && state.hasRules(RulesVersion.V3)) {
+            if (isLapsed && state.getRules().skipsLapsedMakers()) {
                 maker = book.getLiveOrders().findLiveOrderAfter(maker, state.openOrders, nowMs);
                 isLapsed = false;
             }

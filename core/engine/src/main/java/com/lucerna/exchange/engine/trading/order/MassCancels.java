@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -57,7 +56,7 @@ public final class MassCancels {
     /** A timer that is left for a later batch would let its orders trade past its deadline. */
     public void fireDueTimers() {
         Timers timers = state.timers;
-        int maxCount = state.hasRules(RulesVersion.V4) ? Integer.MAX_VALUE : V3_MAX_TIMERS_PER_BATCH;
+        int maxCount = state.getRules().firesAllDueTimers() ? Integer.MAX_VALUE : V3_MAX_TIMERS_PER_BATCH;
         for (int i = 0; i < maxCount && timers.isDue(state.getSteadyMs()); i++) {
             long owner = timers.getNextOwner();
             if (timers.isNextDisconnectTimer()) {

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -155,7 +154,7 @@ public final class Matcher {
         long nowMs = RuleClocks.getLatestMs(global);
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
-            if (!openOrders.canTrade(maker, nowMs) && state.hasRules(RulesVersion.V3)) {
+            if (!openOrders.canTrade(maker, nowMs) && state.getRules().skipsLapsedMakers()) {
                 if (openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(global))
                         && (lapsedCount < stepLimit
                                 || (OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order))

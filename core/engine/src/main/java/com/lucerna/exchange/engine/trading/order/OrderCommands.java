@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
@@ -114,7 +113,8 @@ public final class OrderCommands {
                 return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
             }
             attributes |= OrderRecord.HAS_CLIENT_ORDER_ID;
-            if (Limits.isWebSlot(SessionRecord.SLOT.get(session)) && state.hasRules(RulesVersion.V3)) {
+            if (Limits.isWebSlot(SessionRecord.SLOT.get(session))
+                    && state.getRules().marksWebOrders()) {
                 attributes |= OrderRecord.FROM_WEB_API;
             }
         }
@@ -122,7 +122,7 @@ public final class OrderCommands {
         if (market == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        return (attributes & OrderRecord.FROM_WEB_API) != 0 && state.hasRules(RulesVersion.V4)
+        return (attributes & OrderRecord.FROM_WEB_API) != 0 && state.getRules().deduplicatesWebOrders()
                 ? placeWebOrder(message, accountId, market, attributes, clientOrderId)
                 : checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
     }
@@ -372,7 +372,8 @@ public final class OrderCommands {
         OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global));
         if (clientOrderId != NO_RECORD) {
             ClientOrderIds.copyId(clientOrderId, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
-            if ((request.attributes & OrderRecord.REDUCE_ONLY) != 0 && state.hasRules(RulesVersion.V3)) {
+            if ((request.attributes & OrderRecord.REDUCE_ONLY) != 0
+                    && state.getRules().storesRequestedLots()) {
                 ConditionRecord.REQUESTED_LOTS.set(
                         knownOrders.claimCondition(order), (int) WireFields.QUANTITY_LOTS.get(message));
             }

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -106,7 +105,7 @@ public final class OrderRemover {
     public void removeDueOrders(int inputBytes) {
         int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
         long earliestMs = RuleClocks.getEarliestMs(global);
-        boolean isByMarket = state.hasRules(RulesVersion.V4);
+        boolean isByMarket = state.getRules().removesVoidedOrdersByMarket();
         int cursor = GlobalRecord.REMOVAL_CURSOR.get(global);
         long order;
         for (int i = 0;

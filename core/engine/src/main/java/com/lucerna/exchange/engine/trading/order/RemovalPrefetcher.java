@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -35,7 +34,8 @@ final class RemovalPrefetcher {
     }
 
     private int prefetchGroup() {
-        int sideCount = state.openOrders.listVoidedSides(sideBlocks, state.hasRules(RulesVersion.V4));
+        int sideCount =
+                state.openOrders.listVoidedSides(sideBlocks, state.getRules().removesVoidedOrdersByMarket());
         for (int i = 0; i < sideCount; i++) {
             cursors[i] = PositionRecord.ORDERS.findFirst(orders.getAddress(), sideBlocks[i]);
             Prefetcher.touchRecord(cursors[i]);

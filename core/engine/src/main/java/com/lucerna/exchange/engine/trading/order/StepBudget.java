@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.ExchangeState;
 
 /** Bounds the match steps, and so the time and the output, of one batch. Short orders are free and always allowed. */
@@ -33,7 +32,7 @@ public final class StepBudget {
 
     /** Returns whether an order may remove one more lapsed order beyond its step limit, and counts that removal. */
     boolean claimExtraRemoval() {
-        if (extraRemovalCount == BATCH_EXTRA_REMOVALS || !state.hasRules(RulesVersion.V4)) {
+        if (extraRemovalCount == BATCH_EXTRA_REMOVALS || !state.getRules().allowsExtraRemovals()) {
             return false;
         }
         extraRemovalCount++;
@@ -48,7 +47,9 @@ public final class StepBudget {
     }
 
     void chargeOrder(int accountId, int stepCount) {
-        if (stepCount > FREE_ORDER_STEPS && totalStepCount < BATCH_STEPS && state.hasRules(RulesVersion.V3)) {
+        if (stepCount > FREE_ORDER_STEPS
+                && totalStepCount < BATCH_STEPS
+                && state.getRules().chargesStepsByAccount()) {
             accountIds[orderCount] = accountId;
             stepCounts[orderCount++] = stepCount;
             totalStepCount += stepCount;

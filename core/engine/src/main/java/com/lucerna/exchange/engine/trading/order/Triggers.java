@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -53,7 +52,7 @@ public final class Triggers {
 
     /** Must follow whatever can move a mark or make a market live. */
     public void beginRetryRound() {
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.getRules().defersTriggersForCollateral()) {
             GlobalRecord.RETRY_ROUND.add(state.global, 1);
         }
         recheckMarkets();
@@ -90,7 +89,7 @@ public final class Triggers {
                 break;
             }
             Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
-            if (state.hasRules(RulesVersion.V3)) {
+            if (state.getRules().rotatesTriggerMarkets()) {
                 GlobalRecord.TRIGGER_CURSOR.set(state.global, market.id);
             }
             budget -= ORDER_COST + STEP_COST * fireOrder(order, market);
@@ -201,7 +200,7 @@ public final class Triggers {
         }
         if (code != ResultCode.OK) {
             remover.removeOrder(order, market, OrderReason.TRIGGER_REJECTED);
-            return state.hasRules(RulesVersion.V3) ? result.getWorkCount() : 0;
+            return state.getRules().chargesRejectedTriggers() ? result.getWorkCount() : 0;
         }
         state.openOrders.releaseTrigger(order, market);
         OrderRecord.PRICE_TICKS.set(order, request.priceTicks);

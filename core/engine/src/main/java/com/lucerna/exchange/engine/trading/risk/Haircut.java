@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.risk;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -32,7 +31,7 @@ final class Haircut {
 
     /** Counts the equity of an account that the scanning phase has finished with. */
     void recordEquity(long equity) {
-        if (equity < 0 && state.hasRules(RulesVersion.V3)) {
+        if (equity < 0 && state.getRules().appliesHaircuts()) {
             addSaturating(GlobalRecord.SCAN_DEFICIT, -equity);
         }
     }

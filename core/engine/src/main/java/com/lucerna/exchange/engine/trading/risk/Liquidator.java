@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.risk;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -72,7 +71,9 @@ public final class Liquidator {
         Market market = beginOrder(liquidatedPosition, false);
         equity = margin.equity;
         maintenanceMargin = margin.maintenanceMargin;
-        return endOrder(market, state.hasRules(RulesVersion.V3) ? tradeWithinShare(market) : tradeWithinFund(market));
+        return endOrder(
+                market,
+                state.getRules().liquidatesWithinEquityShare() ? tradeWithinShare(market) : tradeWithinFund(market));
     }
 
     /** Closes a position of a settling market at the mark. Returns the number of steps, which is 0 if blocked. */
@@ -123,7 +124,8 @@ public final class Liquidator {
      * cannot be liquidated stays in the account at index prices. A negative value allows a loss.
      */
     private long computeMinGainTicks(Market market, long size) {
-        long nonLiveNotional = state.hasRules(RulesVersion.V4) ? margin.computeNonLiveNotional(account) : 0;
+        long nonLiveNotional =
+                state.getRules().protectsNonLiveCollateral() ? margin.computeNonLiveNotional(account) : 0;
         if (nonLiveNotional == 0) {
             return Long.MIN_VALUE;
         }
@@ -138,7 +140,7 @@ public final class Liquidator {
      * neither the fund's cash nor the collateral of positions that cannot be liquidated.
      */
     private long computeAllowance(long share) {
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.getRules().protectsNonLiveCollateral()) {
             return Math.clamp(equity - margin.computeNonLiveNotional(account), 0, share);
         }
         return equity >= 0 ? share : Math.clamp(ledger.getInsuranceCash() + equity, 0, share);
@@ -180,7 +182,7 @@ public final class Liquidator {
                 long fullPenalty = ledger.getInsuranceCash() > EngineLimits.BALANCE_LIMIT
                         ? 0
                         : trade.computeFee(MarketRecord.LIQUIDATION_PENALTY_PPM.get(market.record));
-                if (state.hasRules(RulesVersion.V3)) {
+                if (state.getRules().capsPenaltyAtSurplus()) {
                     fullPenalty = Math.clamp(-computeShortfall(), 0, fullPenalty);
                 }
                 matcher.fillMaker(trade, maker, FillKind.LIQUIDATION, 0);
@@ -271,7 +273,7 @@ public final class Liquidator {
                 (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
             if (!market.isLive(state.getSteadyMs())) {
-                if (state.hasRules(RulesVersion.V3)) {
+                if (state.getRules().liquidatesBesideNonLiveMarkets()) {
                     continue;
                 }
                 return NO_RECORD;

@@ -6,7 +6,6 @@ import static com.lucerna.exchange.engine.state.ScanPhases.MEASURING;
 import static com.lucerna.exchange.engine.state.ScanPhases.RANKING;
 import static com.lucerna.exchange.engine.state.ScanPhases.SCANNING;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -81,7 +80,9 @@ public final class RiskScan {
     }
 
     public void runSlice() {
-        budget = hold.isActive() || !state.hasRules(RulesVersion.V3) ? URGENT_SLICE_BUDGET : ROUTINE_SLICE_BUDGET;
+        budget = hold.isActive() || !state.getRules().hasRoutineScanSlices()
+                ? URGENT_SLICE_BUDGET
+                : ROUTINE_SLICE_BUDGET;
         while (budget > 0 && hasWork()) {
             int phase = GlobalRecord.SCAN_PHASE.get(global);
             int accountId = GlobalRecord.SCAN_CURSOR.get(global);
@@ -89,7 +90,7 @@ public final class RiskScan {
                 endPhase(phase);
                 continue;
             }
-            if (state.hasRules(RulesVersion.V3)) {
+            if (state.getRules().skipsUnusedAccountIds()) {
                 accountId = accounts.findAccountIdFrom(accountId);
                 GlobalRecord.SCAN_CURSOR.set(global, accountId);
             }
@@ -168,7 +169,7 @@ public final class RiskScan {
                 state.markets.getSettlingMarkets().length == 0 ? Table.NO_RECORD : leaveSettlingMarkets(account);
         if (settledPosition != Table.NO_RECORD) {
             boolean isBlocked = chargeOrder(liquidator.settlePosition(settledPosition));
-            if (isBlocked && state.hasRules(RulesVersion.V4)) {
+            if (isBlocked && state.getRules().countsDeficitOfBlockedSettlement()) {
                 margin.evaluateAccount(account);
                 haircut.recordEquity(margin.equity);
             }
@@ -182,7 +183,7 @@ public final class RiskScan {
             return true;
         }
         if (OutageGrace.isActive(state) && margin.equity >= 0 && AccountRecord.IS_LIQUIDATING.get(account) == 0) {
-            if (state.hasRules(RulesVersion.V4)) {
+            if (state.getRules().holdsGainsUnderMargin()) {
                 // Any move can bankrupt the account. The end of the grace period requests the next scan.
                 hold.holdForNextScan();
             }

@@ -1,0 +1,224 @@
+package com.lucerna.exchange.engine;
+
+/** Names each difference between rules versions. A flag of a released version never changes its value. */
+public record Rules(int version) {
+    // Time and outages
+
+    public boolean hasClockOffsets() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean undoesClockSteps() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean detectsServiceOutages() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean firesAllDueTimers() {
+        return version >= RulesVersion.V4;
+    }
+
+    // Sessions and administration
+
+    public boolean limitsAdminSequenceGap() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean reportsInvalidField() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean recordsSupersessions() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean keepsFullSessionWindow() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean storesResultTime() {
+        return version >= RulesVersion.V3;
+    }
+
+    // Money and margin
+
+    public boolean holdsGains() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean holdsGainsOnMarketChange() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean holdsGainsOnScanDrift() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean capsLargeDriftThreshold() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean capsGainOffsetAtEquity() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean resetsDriftAtHoldStart() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean holdsGainsUnderMargin() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean reportsFundingRemainder() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean requiresNonLiveCollateral() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean protectsNonLiveCollateral() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean scalesEquityOfReducingFill() {
+        return version >= RulesVersion.V3;
+    }
+
+    // Markets, prices and funding
+
+    public boolean limitsUnsettledFunding() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean capsFundingRateByMargin() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean readsAllImpactLevels() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean pricesFromLiveOrders() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean fixesSymbolAtListing() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean freezesMarkUnlessOpen() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean recordsResumeTime() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean clearsFundingSamplesOnPriceOverride() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean appliesCapsOnParameterChange() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean capsBasisByMargin() {
+        return version >= RulesVersion.V3;
+    }
+
+    // Orders
+
+    public boolean limitsKnownOrders() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean tracksLastOrderEvents() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean defersTriggersForCollateral() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean limitsUntriggeredOrders() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean reservesPriceLevels() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean ignoresLapsedMakersOnEntry() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean skipsLapsedMakers() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean marksWebOrders() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean deduplicatesWebOrders() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean storesRequestedLots() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean removesVoidedOrdersByMarket() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean allowsExtraRemovals() {
+        return version >= RulesVersion.V4;
+    }
+
+    public boolean chargesStepsByAccount() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean rotatesTriggerMarkets() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean chargesRejectedTriggers() {
+        return version >= RulesVersion.V3;
+    }
+
+    // Liquidation
+
+    public boolean appliesHaircuts() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean liquidatesWithinEquityShare() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean capsPenaltyAtSurplus() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean liquidatesBesideNonLiveMarkets() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean hasRoutineScanSlices() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean skipsUnusedAccountIds() {
+        return version >= RulesVersion.V3;
+    }
+
+    public boolean countsDeficitOfBlockedSettlement() {
+        return version >= RulesVersion.V4;
+    }
+}
