@@ -8,10 +8,13 @@ public final class RulesVersion {
     /** Released, like {@link #V2}. */
     public static final int V3 = 3;
 
-    /** The version that {@code docs/trading-rules.md} describes. Code tests for it with {@code state.hasRules(V4)}. */
+    /** Released, like {@link #V2}. */
     public static final int V4 = 4;
 
-    public static final int CURRENT = 4;
+    /** The version that {@code docs/trading-rules.md} describes. {@link Rules} names its differences. */
+    public static final int V5 = 5;
+
+    public static final int CURRENT = 5;
     public static final int PREVIOUS = CURRENT - 1;
 
     /** Version 1 has the rules and the state format of version 2, so data stored under either opens. */
@@ -21,7 +24,7 @@ public final class RulesVersion {
 
     /** Returns the latest version of the SBE schemas that the engine accepts and emits under these rules. */
     public static int getMessageVersion(int rulesVersion) {
-        return Math.clamp(rulesVersion - 1, 1, 3);
+        return Math.clamp(rulesVersion - 1, 1, 4);
     }
 
     public static boolean isSupported(int rulesVersion) {

@@ -24,7 +24,7 @@ import uk.co.real_logic.sbe.xml.XmlSchemaParser;
 
 /** Fails if a released element of a schema changes, or if a new one lacks its {@code sinceVersion}. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 3})
 final class ReleasedSchemaTest {
     private final Set<String> lines = new TreeSet<>();
 

@@ -5,7 +5,8 @@ import com.lucerna.exchange.engine.RulesVersion;
 /** The released commits, whose exchanges this build must take over. */
 enum Release {
     FIRST("864b79da2ed973e9f535338e5d014955e1cac0ed", RulesVersion.V2, 6),
-    SECOND("4cf8e2c5cfb738611ba4074781eae13bfc16320e", RulesVersion.V3, 7);
+    SECOND("4cf8e2c5cfb738611ba4074781eae13bfc16320e", RulesVersion.V3, 7),
+    THIRD("b9a7f895678830fb2df7191ded03d4136d574dba", RulesVersion.V4, 7);
 
     final String commit;
     final int rulesVersion;
