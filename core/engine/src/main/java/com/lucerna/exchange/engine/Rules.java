@@ -126,6 +126,18 @@ public record Rules(int version) {
         return version >= RulesVersion.V4;
     }
 
+    public boolean waitsForPricesAfterOutage() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean appliesFundingAtStaleIndex() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean capsInsuranceByMarket() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean capsBasisByMargin() {
         return version >= RulesVersion.V3;
     }

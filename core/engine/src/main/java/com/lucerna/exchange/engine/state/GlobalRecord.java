@@ -77,7 +77,15 @@ public final class GlobalRecord {
     /** Counts the price reports and administration commands. Each starts a round of retries of the deferred triggers. */
     public static final Field.Int64 RETRY_ROUND = LAYOUT.addInt64("retryRound");
 
+    /** The share of the insurance fund that one market may draw in a window. 0 selects the default. */
+    static final Field.Int64 INSURANCE_CAP_PPM = LAYOUT.addInt64("insuranceCapPpm");
+    /** The length of that window. 0 selects the default. */
+    static final Field.Int64 INSURANCE_WINDOW_MS = LAYOUT.addInt64("insuranceWindowMs");
+    /** The part of the fund's cash that draws and haircuts have reserved for unpaid deficits. */
+    static final Field.Int64 INSURANCE_RESERVE = LAYOUT.addInt64("insuranceReserve");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V5, INSURANCE_CAP_PPM, INSURANCE_WINDOW_MS, INSURANCE_RESERVE)
             .introduceFields(
                     RulesVersion.V4,
                     LAST_CLIENT_INPUT_TIME_MS,

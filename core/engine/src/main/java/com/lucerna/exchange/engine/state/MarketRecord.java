@@ -90,7 +90,17 @@ public final class MarketRecord {
     /** The last steady time at which the index became fresh, or the market opened with a frozen mark. */
     public static final Field.Int64 RESUME_TIME_MS = LAYOUT.addInt64("resumeTimeMs");
 
+    /** The steady time of the oldest report that the mark depends on. See {@link OutagePrices}. */
+    static final Field.Int64 MARK_SOURCE_TIME_MS = LAYOUT.addInt64("markSourceTimeMs");
+
+    /** What the market has drawn from the insurance fund in its last window. */
+    static final Field.Int64 INSURANCE_DRAWN = LAYOUT.addInt64("insuranceDrawn");
+
+    /** The steady time of that window's first draw. */
+    static final Field.Int64 INSURANCE_WINDOW_START_MS = LAYOUT.addInt64("insuranceWindowStartMs");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V5, MARK_SOURCE_TIME_MS, INSURANCE_DRAWN, INSURANCE_WINDOW_START_MS)
             .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM, RESUME_TIME_MS)
             .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 

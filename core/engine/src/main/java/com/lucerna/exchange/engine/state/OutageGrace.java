@@ -5,7 +5,7 @@ public final class OutageGrace {
     /** A working cluster logs a batch at least twice a second. */
     static final long MIN_OUTAGE_MS = 5_000;
 
-    private static final long GRACE_MS = 30_000;
+    static final long GRACE_MS = 30_000;
 
     private OutageGrace() {}
 

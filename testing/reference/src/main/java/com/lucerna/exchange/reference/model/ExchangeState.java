@@ -112,6 +112,18 @@ final class ExchangeState {
                         .findAny());
     }
 
+    /** Returns whether the market's mark depends on a report from before the outage that began the grace period. */
+    boolean isOutdated(Market market) {
+        return hasRules(RulesVersion.V5)
+                && steadyMs < graceEndTimeMs
+                && market.markSourceTimeMs < graceEndTimeMs - 30_000
+                && !market.isRetired();
+    }
+
+    boolean hasOutdatedPosition(Account account) {
+        return account.getNonzeroPositions().stream().anyMatch(position -> isOutdated(position.market));
+    }
+
     long computeOpenInterestLots(Market market) {
         return accounts.values().stream()
                 .filter(account -> account.positions.containsKey(market.id))

@@ -49,6 +49,7 @@ final class Market {
     long nextFundingTimeMs;
     long drift;
     long scanDrift;
+    long markSourceTimeMs;
     int previousMarginPpm;
     long resumeTimeMs;
 

@@ -93,10 +93,21 @@ final class Pricing {
             resumeMarket(market);
         }
         if (!isMarkFrozen(market)) {
+            recordMarkSources(market);
             moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs);
         }
         events.emitPriceEvent(market);
         state.isScanRequested |= !wasFresh || market.markTicks != previousMarkTicks;
+    }
+
+    private void recordMarkSources(Market market) {
+        if (state.hasRules(RulesVersion.V5)) {
+            market.markSourceTimeMs = market.sources.values().stream()
+                    .mapToLong(Market.Source::timeMs)
+                    .filter(timeMs -> market.isFresh(timeMs, state.steadyMs)
+                            || (state.steadyMs < state.graceEndTimeMs && timeMs >= market.markSourceTimeMs))
+                    .reduce(market.indexTimeMs, Math::min);
+        }
     }
 
     private void resumeMarket(Market market) {
@@ -109,6 +120,7 @@ final class Pricing {
             fixPrice(market, 0);
         } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
             resumeMarket(market);
+            recordMarkSources(market);
             moveMark(market, computeMarkTicks(market), true);
         }
         market.mode = mode;

@@ -191,6 +191,9 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public void setRulesVersion(int rulesVersion) {
         state.rulesVersion = rulesVersion;
+        if (!state.hasRules(RulesVersion.V5)) {
+            riskScan.returnToVersion4();
+        }
         if (!state.hasRules(RulesVersion.V4)) {
             registry.forgetRejections();
             registry.clearPressureAttributes();

@@ -81,6 +81,11 @@ final class RiskScan {
         }
     }
 
+    /** Drops the state that rules version 4 lacks. */
+    void returnToVersion4() {
+        state.markets.values().forEach(market -> market.markSourceTimeMs = 0);
+    }
+
     /** Drops the state that rules version 2 lacks. */
     void returnToVersion2() {
         phase = phase == Phase.MEASURING || phase == Phase.COLLECTING ? Phase.RANKING : phase;

@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutageGrace;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
@@ -73,6 +74,7 @@ public final class PriceOracle {
     /** Moves the mark of a writable market that has reopened to its index. */
     void unfreezeMark(Market market) {
         resumeMarket(market);
+        OutagePrices.recordMarkSources(state, market);
         moveMark(market, computeMarkTicks(market), true);
     }
 
@@ -167,7 +169,11 @@ public final class PriceOracle {
             sampleBasis(market, indexTicks, maxBasisTicks);
             funding.samplePremium(market, indexTicks);
         }
-        int markTicks = isMarkFrozen(market) ? market.getMarkTicks() : computeMarkTicks(market);
+        int markTicks = market.getMarkTicks();
+        if (!isMarkFrozen(market)) {
+            markTicks = computeMarkTicks(market);
+            OutagePrices.recordMarkSources(state, market);
+        }
         if (markTicks != market.getMarkTicks() || !wasFresh) {
             state.requestRiskScan();
         }

@@ -1,0 +1,66 @@
+package com.lucerna.exchange.engine.state;
+
+/**
+ * Tells which marks still depend on a report from before the last outage. Equity that mixes such a mark with newer ones
+ * never existed, so nothing irreversible may follow from it. No mark is outdated outside the grace period.
+ */
+public final class OutagePrices {
+    private OutagePrices() {}
+
+    /**
+     * Must accompany each computation of a writable market's mark from its index. During the grace period a source that
+     * counted in the previous mark keeps counting when it is stale, so that the first source to return does not decide alone.
+     */
+    public static void recordMarkSources(ExchangeState state, Market market) {
+        if (!state.getRules().waitsForPricesAfterOutage()) {
+            return;
+        }
+        long record = market.record;
+        long countedFromMs =
+                OutageGrace.isActive(state) ? MarketRecord.MARK_SOURCE_TIME_MS.get(record) : Long.MAX_VALUE;
+        long oldestTimeMs = MarketRecord.INDEX_TIME_MS.get(record);
+        for (int i = 0; i < MarketRecord.SOURCE_COUNT.get(record); i++) {
+            long timeMs = MarketRecord.SOURCES.get(i).timeMs().get(record);
+            if (timeMs >= countedFromMs || market.isFresh(timeMs, state.getSteadyMs())) {
+                oldestTimeMs = Math.min(oldestTimeMs, timeMs);
+            }
+        }
+        MarketRecord.MARK_SOURCE_TIME_MS.set(record, oldestTimeMs);
+    }
+
+    /** A settlement price is final, so it is never outdated. */
+    public static boolean isOutdated(ExchangeState state, Market market) {
+        return isProtectionActive(state)
+                && MarketRecord.MARK_SOURCE_TIME_MS.get(market.record)
+                        < GlobalRecord.GRACE_END_TIME_MS.get(state.global) - OutageGrace.GRACE_MS
+                && !market.isRetired();
+    }
+
+    public static boolean hasOutdatedPosition(ExchangeState state, long account) {
+        if (isProtectionActive(state)) {
+            for (int marketId = 0;
+                    (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                if (isOutdated(state, state.markets.getMarket(marketId))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether any account has a position with an outdated mark. */
+    public static boolean hasOutdatedOpenInterest(ExchangeState state) {
+        if (isProtectionActive(state)) {
+            for (Market market : state.markets.getListedMarkets()) {
+                if (MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0 && isOutdated(state, market)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isProtectionActive(ExchangeState state) {
+        return OutageGrace.isActive(state) && state.getRules().waitsForPricesAfterOutage();
+    }
+}
