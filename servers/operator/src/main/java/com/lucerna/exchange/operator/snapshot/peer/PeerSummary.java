@@ -16,7 +16,7 @@ import java.util.List;
  *
  * @param snapshots the snapshots that are durable on the sender
  * @param votes the sender's signatures on checkpoints that it computed since its last restore
- * @param partial snapshots the snapshot that the sender is saving, if any
+ * @param partialSnapshots the snapshot that the sender is saving, if any
  */
 public record PeerSummary(
         List<SnapshotHeader> snapshots,
