@@ -100,6 +100,8 @@
     <field name="requestsPerSecond" id="7" type="int32"/>
     <field name="connectionNumber" id="8" type="int64"/>
     <field name="lastSequence" id="9" type="int64"/>
+    <field name="position" id="20" type="OptionalInt64" sinceVersion="4" description="The input position of an accepted login"/>
+    <field name="listenKeyGeneration" id="21" type="OptionalInt32" sinceVersion="4" description="0 unless the slot is the web API's"/>
   </sbe:message>
   <!-- A RequestsInput took no effect. After OUT_OF_ORDER the gateway resends from its first unanswered request. -->
   <sbe:message name="RequestsIgnoredOutput" id="121">
@@ -113,5 +115,17 @@
     <field name="sessionId" id="1" type="int32"/>
     <field name="connectionId" id="2" type="int32"/>
     <field name="reason" id="3" type="SessionEndReason"/>
+  </sbe:message>
+  <!-- Sent to all shards when the rate limit of an existing account changes, at this input position. -->
+  <sbe:message name="AccountChangedOutput" id="128" sinceVersion="4">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestsPerSecond" id="2" type="int32"/>
+    <field name="position" id="3" type="int64"/>
+  </sbe:message>
+  <!-- Sent to the shard of each connection that an API key has on a slot of the web API, when its listen key ends. -->
+  <sbe:message name="KeyChangedOutput" id="129" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="connectionId" id="2" type="int32"/>
+    <field name="listenKeyGeneration" id="3" type="int32"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -146,4 +146,8 @@
        stalled for 2 s. The client may try another gateway, as after Draining. Otherwise nothing changes. -->
   <sbe:message name="CutOff" id="166" sinceVersion="2">
   </sbe:message>
+  <!-- The API key's listen keys before this generation have ended. Sent only on the slots of the web API. -->
+  <sbe:message name="ListenKeyEnded" id="169" sinceVersion="4">
+    <field name="generation" id="1" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -77,6 +77,7 @@
       <validValue name="INVALID_TRIGGER">24</validValue>
       <validValue name="NO_MARK_PRICE">25</validValue>
       <validValue name="IN_LIQUIDATION">26</validValue>
+      <validValue name="POSITION_LIMIT_EXCEEDED" sinceVersion="4">39</validValue>
       <validValue name="INVALID_AMOUNT">40</validValue>
       <validValue name="INSUFFICIENT_FUNDS">41</validValue>
       <validValue name="WITHDRAWALS_PAUSED">42</validValue>
@@ -118,6 +119,13 @@
       <validValue name="FUNDING">2</validValue>
       <validValue name="INSURANCE">4</validValue>
       <validValue name="HAIRCUT" sinceVersion="2">5</validValue>
+    </enum>
+    <!-- CREATE renews a valid listen key, or replaces one that has ended. RENEW and DELETE change only a valid one. -->
+    <enum name="ListenKeyAction" encodingType="uint8">
+      <validValue name="READ" sinceVersion="4">0</validValue>
+      <validValue name="CREATE" sinceVersion="4">1</validValue>
+      <validValue name="RENEW" sinceVersion="4">2</validValue>
+      <validValue name="DELETE" sinceVersion="4">3</validValue>
     </enum>
     <enum name="BookAction" encodingType="uint8">
       <validValue name="ADD">0</validValue>
@@ -194,6 +202,11 @@
   <!-- The Result value is the lifetime withdrawn total. -->
   <sbe:message name="Withdraw" id="7">
     <field name="amount" id="1" type="int64"/>
+  </sbe:message>
+  <!-- Needs the read scope. Acts on the listen key of the session's API key. The Result orderId is its generation, and
+       value the milliseconds until it expires, or 0 if it is not valid. -->
+  <sbe:message name="UpdateListenKey" id="18" sinceVersion="4">
+    <field name="action" id="1" type="ListenKeyAction"/>
   </sbe:message>
   <!-- Needs the oracle scope. Each oracle key is one source. -->
   <sbe:message name="ReportPrices" id="8">

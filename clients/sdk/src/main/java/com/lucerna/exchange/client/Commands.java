@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
@@ -22,6 +23,7 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.protocol.sbe.UpdateListenKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -132,6 +134,11 @@ public final class Commands {
         return append(list.begin(new SetDeadManSwitchEncoder())
                 .marketId(checkMarketId(marketId))
                 .timeoutMs(timeoutMs));
+    }
+
+    /** Acts on the listen key of the session's API key, as the web API does. It needs rules version 5. */
+    public Commands updateListenKey(ListenKeyAction action) {
+        return append(list.begin(new UpdateListenKeyEncoder()).action(action));
     }
 
     /** Debits {@code amount} cash units, which the registry pays once a checkpoint covers them. */

@@ -8,12 +8,15 @@ import org.agrona.MutableDirectBuffer;
 public final class OutputRecord {
     public static final int HEADER_BYTES = 8;
 
-    /** The key is a gateway shard id. */
+    /** The key is a gateway shard id, or {@link #ALL_SHARDS}. */
     public static final int ROUTE_GATEWAY = 0;
     /** The key is a market id. */
     public static final int ROUTE_MARKET = 1;
     /** The key is an account id. */
     public static final int ROUTE_ACCOUNT = 2;
+
+    /** Above every shard id, which is a uint16. */
+    public static final int ALL_SHARDS = 1 << Short.SIZE;
 
     private OutputRecord() {}
 
