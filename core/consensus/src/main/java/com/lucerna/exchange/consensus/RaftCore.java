@@ -240,6 +240,11 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
+    public long getLastIndex() {
+        return state.log.getLastIndex();
+    }
+
+    @Override
     public long getReplicatedIndex() {
         return Math.max(state.getCommitIndex(), follower.getReplicatedIndex());
     }

@@ -54,6 +54,9 @@ public interface RaftNode {
     /** Returns whether this node leads, has appended its term's first entry and is not transferring leadership. */
     boolean canPropose();
 
+    /** Returns the index of the last entry in this node's log, durable or not. */
+    long getLastIndex();
+
     /** Returns the highest index known to be durable on a majority. It may exceed this node's durable index. */
     long getCommitIndex();
 

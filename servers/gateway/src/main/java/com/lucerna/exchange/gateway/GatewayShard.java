@@ -75,7 +75,7 @@ public final class GatewayShard implements Agent {
         nextTickNs = systemClock.nanoTime();
         clock.update(nextTickNs);
         metrics = new ShardMetrics(gateway.getMetrics().withLabel("shard", shardIndex));
-        gate = new ReleaseGate(shardId, gateway.getWatermarkStore(), settings.holdTimeoutMs(), nextTickNs);
+        gate = new ReleaseGate(shardId, gateway.getWatermarkStore(), settings.holdTimeoutMs(), systemClock);
         var linkContext = new OperatorLink.Context(shardId, gateway.getHistory().historyId(), network, clock, gate);
         var clusterListener = new ClusterListener();
         cluster = new ClusterLinks(linkContext, gateway.getDirectory(), clusterListener);
@@ -207,6 +207,7 @@ public final class GatewayShard implements Agent {
         metrics.hasLeader.setValue(hasLeader ? 1 : 0);
         metrics.generation.setValue(cluster.getGeneration());
         metrics.term.setValue(cluster.getTerm());
+        metrics.heldFrames.add(gate.getHeldFrameCount() - metrics.heldFrames.getValue());
         metrics.releasedPosition.setValue(cluster.getReleasedPosition());
         metrics.connections.setValue(clients.getConnectionCount());
         metrics.sessions.setValue(clients.getSessionCount());

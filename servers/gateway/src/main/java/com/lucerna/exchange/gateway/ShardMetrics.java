@@ -29,6 +29,7 @@ final class ShardMetrics {
     final Counter leaderChanges;
     final Histogram resultLatencyNs;
     final Histogram dutyCycleNs;
+    final Counter heldFrames;
     final Gauge connections;
     final Gauge sessions;
     final Gauge inputQueueBytes;
@@ -59,6 +60,8 @@ final class ShardMetrics {
         resultLatencyNs = metrics.createHistogram(
                 "gateway_result_latency_ns", "Time from the receipt of a frame of requests to its last result");
         dutyCycleNs = metrics.createHistogram("gateway_duty_cycle_ns", "Duration of duty cycles that did work");
+        heldFrames = metrics.createCounter(
+                "gateway_held_frames", "Frames from operators that waited for the watermark's sync");
         connections = metrics.createGauge("gateway_connections", "Open client connections");
         sessions = metrics.createGauge("gateway_sessions", "Logged-in client connections");
         inputQueueBytes = metrics.createGauge("gateway_input_queue_bytes", "Memory held by unanswered inputs");

@@ -34,6 +34,7 @@ public final class FrameWriter {
                 .term(watermark.getTerm())
                 .logIndex(watermark.getIndex())
                 .hashPrefix(watermark.getHashPrefix())
+                .isOnAllDisks(toFlag(watermark.isOnAllDisks()))
                 .putReply(reply, 0, length);
         send(link, replyEncoder);
     }

@@ -9,10 +9,14 @@ import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +52,26 @@ class WatermarkSyncerTest {
         assertThat(state.watermark()).isEqualTo(WATERMARK);
         assertThat(state.hash()).isEqualTo(HASH);
         assertThat(state.generations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
+    }
+
+    @Test
+    void addsUnsyncedRecordsOnlyToASyncedState() throws IOException {
+        syncEntry(startSyncer(), WATERMARK);
+        ByteBuffer record = ByteBuffer.allocate(68).order(ByteOrder.LITTLE_ENDIAN);
+        record.asLongBuffer().put(new long[] {2, 1, 9, 90, 2, 1, 9, -5});
+        var checksum = new CRC32C();
+        checksum.update(record.array(), 0, 64);
+        record.putInt(64, (int) checksum.getValue());
+        Files.write(directory.resolve(WatermarkSyncer.UNSYNCED_FILE_NAME), record.array(), StandardOpenOption.WRITE);
+
+        WitnessState state = restartAndLoadState();
+        assertThat(state.watermark()).isEqualTo(new Watermark(2, 1, 9, 90));
+        assertThat(state.hash()).isEqualTo(new ReleasedHash(2, 1, 9, -5));
+
+        Files.delete(directory.resolve("watermark.json"));
+        Files.delete(directory.resolve(WitnessFile.FILE_NAME));
+        assertThat(restartAndLoadState()).isEqualTo(WitnessState.EMPTY);
+        assertThat(restartAndLoadState()).isEqualTo(WitnessState.EMPTY);
     }
 
     @Test

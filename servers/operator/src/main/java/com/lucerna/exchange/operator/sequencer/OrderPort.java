@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.link.ServingStatus;
@@ -18,6 +19,8 @@ import com.lucerna.exchange.protocol.sbe.DisconnectReportDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.LogEndQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.LogEndReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
@@ -225,6 +228,17 @@ public final class OrderPort extends FrameListener {
         sendToShards(encodeCommitNotice(term, logIndex));
     }
 
+    private void sendLogEnd(Link link, long queryTimeNs) {
+        if (raft.getRole() == RaftRole.LEADER) {
+            writer.send(
+                    link,
+                    writer.begin(new LogEndReplyEncoder())
+                            .queryTimeNs(queryTimeNs)
+                            .term(raft.getTerm())
+                            .lastLogIndex(raft.getLastIndex()));
+        }
+    }
+
     private CommitNoticeEncoder encodeCommitNotice(long term, long logIndex) {
         return writer.begin(new CommitNoticeEncoder())
                 .generation(spec.getGeneration())
@@ -411,6 +425,8 @@ public final class OrderPort extends FrameListener {
                     handoffFrameHandler.accept(frame);
                 }
             }
+            case LogEndQueryDecoder.TEMPLATE_ID ->
+                sendLogEnd(link, frame.decode(new LogEndQueryDecoder()).queryTimeNs());
             case CommitProofDecoder.TEMPLATE_ID -> handoffFrameHandler.accept(frame);
             case ProbeReplyDecoder.TEMPLATE_ID -> {
                 reach.recordReply(frame.decode(probeDecoder).probeId(), probeDecoder.unusableMask());

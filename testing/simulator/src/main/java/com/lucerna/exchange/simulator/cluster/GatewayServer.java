@@ -54,6 +54,12 @@ public final class GatewayServer extends Server {
         }
     }
 
+    @Override
+    public Runnable cutPower() {
+        disk.dropPageCache();
+        return super.cutPower();
+    }
+
     /** Completes no sync until the returned action runs. */
     public Runnable stallDisk() {
         return disk.stallWrites();

@@ -1,9 +1,12 @@
 package com.lucerna.exchange.simulator.cluster;
 
+import com.lucerna.exchange.gateway.cluster.UnsyncedWatermarks;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedWitnessDisk {
     private final Scheduler scheduler;
     private final long meanSyncNs;
+    private final ByteBuffer pageCache = ByteBuffer.allocate(UnsyncedWatermarks.MEMORY_BYTES);
     private WitnessState durableState = WitnessState.EMPTY;
     private @Nullable WitnessState stateInFlight;
     private long completionNs;
@@ -30,8 +34,9 @@ final class SimulatedWitnessDisk {
             durableState = stateInFlight;
         }
         stateInFlight = null;
+        durableState = UnsyncedWatermarks.addRecords(durableState, pageCache);
         // The process runs again soon after any duty cycle with work, so the sync thread needs no wake-up.
-        var store = new WatermarkStore(durableState, () -> {});
+        var store = new WatermarkStore(durableState, pageCache, () -> {});
         process.addAgent(new Agent() {
             @Override
             public int doWork() {
@@ -71,7 +76,12 @@ final class SimulatedWitnessDisk {
         return () -> stallCount--;
     }
 
+    void dropPageCache() {
+        Arrays.fill(pageCache.array(), (byte) 0);
+    }
+
     void wipeState() {
+        dropPageCache();
         durableState = WitnessState.EMPTY;
         stateInFlight = null;
     }
