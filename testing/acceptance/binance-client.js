@@ -8,7 +8,7 @@ export function createClient(account, webPort) {
   const host = `127.0.0.1:${webPort}`;
   const options = { apiKey: account.web_key, apiSecret: account.secret, timeout: TIMEOUT_MS };
   const sdk = new DerivativesTradingUsdsFutures({
-    configurationRestAPI: { ...options, basePath: `https://${host}`, retries: 0 },
+    configurationRestAPI: { ...options, basePath: `https://${host}` },
     configurationWebsocketAPI: { ...options, wsURL: `wss://${host}/ws-fapi/v1` },
     configurationWebsocketStreams: { wsURL: `wss://${host}` },
   });

@@ -283,6 +283,7 @@ test("fires a stop, and cancels a take-profit order", async () => {
 
 test("executes an order once that is retried after 12 s without a majority (P2)", async () => {
   await placeLimit(maker, "SELL", 5, 101);
+  const { orderId } = await placeLimit(maker, "SELL", 1, 102);
   const { leader, servers } = JSON.parse(await deployment.run("cluster", "status", "--json"));
   const followers = Object.keys(servers).filter((name) => name.startsWith("operator") && name !== leader);
   const signalFollowers = (signal) => followers.forEach((name) => process.kill(servers[name].pid, signal));
@@ -290,7 +291,10 @@ test("executes an order once that is retried after 12 s without a majority (P2)"
   signalFollowers("SIGSTOP");
   try {
     const pause = sleep(12_000);
+    // A repetition by the SDK would be refused, and would hide the unknown outcome of its first attempt.
+    const cancel = assert.rejects(maker.callRest("cancelOrder", { symbol, orderId }), { code: -1007 });
     assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1007);
+    await cancel;
     await pause;
     assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1007);
     const refusal = await fetch(createSignedOrder(taker, takerAccount, { ...order, newClientOrderId: "refused" }));

@@ -24,7 +24,7 @@ def is_refused(response: Response) -> bool:
 
 
 def is_unknown(response: Response) -> bool:
-    return response.status == 0 or (response.status == 504 and response.body["code"] == WebError.OUTCOME_UNKNOWN)
+    return response.status == 0 or (response.status in (408, 503) and response.body["code"] == WebError.OUTCOME_UNKNOWN)
 
 
 class WebApi:

@@ -180,6 +180,9 @@ public final class UserStream {
                     "TRADE",
                     fill);
         }
+        // The catalog's mark is at most a second old.
+        long unrealizedPnl =
+                market.computeNotional(market.state().markPriceTicks(), event.positionLots()) - event.positionCost();
         publishAccount(
                 "ORDER",
                 event.cash(),
@@ -189,6 +192,8 @@ public final class UserStream {
                         .put("s", market.getSymbol())
                         .put("pa", market.formatQuantity(event.positionLots()))
                         .put("ep", market.formatAveragePrice(event.positionCost(), event.positionLots()))
+                        .put("up", Json.formatCash(unrealizedPnl))
+                        .put("iw", "0")
                         .put("mt", "cross")
                         .put("ps", "BOTH")));
     }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.call;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -27,8 +28,24 @@ public final class ApiException extends RuntimeException {
     public static final int UNKNOWN_ORDER = -2011;
     public static final int NO_SUCH_ORDER = -2013;
     public static final int BAD_API_KEY = -2015;
+    public static final int TOO_MANY_ORDERS = -2025;
     public static final int BAD_LEVERAGE = -4028;
     public static final int DUPLICATE_CLIENT_ORDER_ID = -4116;
+
+    private static final String UNKNOWN_OUTCOME_TEXT = "Unknown error, please check your request or try again later.";
+
+    /** Clients such as Hummingbot recognize these errors only if {@code msg} also contains Binance's text. */
+    private static final Map<Integer, String> MESSAGE_PREFIXES = Map.of(
+            UNKNOWN,
+            UNKNOWN_OUTCOME_TEXT,
+            OUTCOME_UNKNOWN,
+            UNKNOWN_OUTCOME_TEXT,
+            BAD_TIMESTAMP,
+            "Timestamp for this request is outside of the recvWindow.",
+            UNKNOWN_ORDER,
+            "Unknown order sent.",
+            NO_SUCH_ORDER,
+            "Order does not exist.");
 
     private static final long serialVersionUID = 1L;
     private static final Logger LOGGER = LoggerFactory.getLogger(ApiException.class);
@@ -81,7 +98,8 @@ public final class ApiException extends RuntimeException {
             case INVALID_TRIGGER -> -2021;
             case REDUCE_ONLY_WOULD_INCREASE -> -2022;
             case IN_LIQUIDATION -> -2023;
-            case LIMIT_EXCEEDED -> -2027;
+            case LIMIT_EXCEEDED -> TOO_MANY_ORDERS;
+            case POSITION_LIMIT_EXCEEDED -> -2027;
             case INVALID_QUANTITY -> -4005;
             case INVALID_PRICE -> -4002;
             case INVALID_CLIENT_ORDER_ID -> -4015;
@@ -98,11 +116,20 @@ public final class ApiException extends RuntimeException {
         return code;
     }
 
-    public int getHttpStatus() {
+    /**
+     * Returns the status of the reply to a call with the HTTP {@code method}, which is empty for a WebSocket call. After an unknown
+     * outcome, Hummingbot keeps tracking a new order only for status 503. Binance's SDK repeats a {@code DELETE} after that
+     * status and reports the repetition's outcome, so the other methods get 408.
+     */
+    public int getHttpStatus(String method) {
         return switch (code) {
-            case UNKNOWN -> 500;
+            case UNKNOWN, OUTCOME_UNKNOWN ->
+                switch (method) {
+                    case "GET" -> 500;
+                    case "POST" -> 503;
+                    default -> 408;
+                };
             case TOO_MANY_REQUESTS -> 429;
-            case OUTCOME_UNKNOWN -> 504;
             case REFUSED -> 503;
             case UNSUPPORTED -> 404;
             case BAD_API_KEY -> 401;
@@ -111,7 +138,9 @@ public final class ApiException extends RuntimeException {
     }
 
     public ObjectNode toJson() {
-        return Json.createObject().put("code", code).put("msg", getMessage());
+        return Json.createObject()
+                .put("code", code)
+                .put("msg", (MESSAGE_PREFIXES.getOrDefault(code, "") + " " + getMessage()).strip());
     }
 
     /** Returns whether the call had no effect and may succeed later. */

@@ -317,7 +317,7 @@ public final class OrderEndpoints {
     }
 
     static OrderState requireOrder(Optional<OrderState> order) {
-        return order.orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, "Order does not exist."));
+        return order.orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, ""));
     }
 
     /** Reads the archive. If that fails, the order's last event stands in, although it has no creation time. */

@@ -63,6 +63,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         boolean isKeepAlive = HttpUtil.isKeepAlive(request)
                 && (isOversized || request.decoderResult().isSuccess());
         isClosing = !isKeepAlive;
+        String method = request.method().name();
         CompletableFuture<byte[]> reply = caller.startCall(() -> api.handleCall(parseCall(request), caller));
         lastResponse = lastResponse
                 .thenCompose(_ -> reply)
@@ -71,7 +72,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                             pendingCalls.removeCall();
                             FullHttpResponse response = failure == null
                                     ? createResponse(HttpResponseStatus.OK.code(), body)
-                                    : createErrorResponse(ApiException.fromFailure(failure));
+                                    : createErrorResponse(ApiException.fromFailure(failure), method);
                             if (isOversized) {
                                 response.setStatus(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE);
                             }
@@ -134,8 +135,8 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         return response;
     }
 
-    private static FullHttpResponse createErrorResponse(ApiException error) {
-        FullHttpResponse response = createResponse(error.getHttpStatus(), Json.toBytes(error.toJson()));
+    private static FullHttpResponse createErrorResponse(ApiException error, String method) {
+        FullHttpResponse response = createResponse(error.getHttpStatus(method), Json.toBytes(error.toJson()));
         if (error.isRefusal()) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, error.getRetryAfterSeconds());
         }

@@ -99,7 +99,8 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void sendError(byte[] id, ApiException error) {
-        byte[] errorStart = WebSocketOutput.toAscii(",\"status\":" + error.getHttpStatus() + ",\"error\":");
+        byte[] errorStart =
+                WebSocketOutput.toAscii(",\"status\":" + error.getHttpStatus(/* method= */ "") + ",\"error\":");
         output.sendText(REPLY_START, id, errorStart, Json.toBytes(error.toJson()), REPLY_END);
     }
 

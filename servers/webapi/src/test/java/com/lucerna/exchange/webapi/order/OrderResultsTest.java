@@ -17,7 +17,7 @@ class OrderResultsTest {
     void failsABatchWithAnItemWhoseOutcomeIsUnknown(int code) {
         ApiException error = ApiException.fromFailure(collectBatch(code).exceptionNow());
 
-        assertThat(error.getHttpStatus()).isEqualTo(504);
+        assertThat(error.getHttpStatus("POST")).isEqualTo(503);
         assertThat(error.getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
         assertThat(error.getMessage()).contains("\"clientOrderId\":\"a\"", "Retry with newClientOrderId=b");
     }

@@ -4,6 +4,7 @@ import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.stream.Collectors;
@@ -87,6 +88,42 @@ class ClientCompatibilityTest {
     void listsTheBestPricesOfAllMarkets() throws IOException {
         assertThat(sendCall("GET", "v1/ticker/bookTicker", "").body().findValuesAsString("bidPrice"))
                 .containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "POST, " + ORDER + "a, 503",
+        "PUT, symbol=M1&side=BUY&quantity=1&price=5&orderId=1, 408",
+        "DELETE, symbol=M1&orderId=1, 408"
+    })
+    void reportsAnUnknownOutcomeInTheFormThatClientsRecognize(String method, String parameters, int status)
+            throws IOException {
+        fixture.shard.isOutcomeUnknown = true;
+
+        var response = sendCall(method, "v1/order", parameters);
+
+        assertThat(response.status()).isEqualTo(status);
+        assertThat(response.getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
+        assertThat(response.body().get("msg").asString())
+                .startsWith("Unknown error, please check your request or try again later.");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET, 0, -2013, Order does not exist.",
+        "DELETE, 0, -2011, Unknown order sent.",
+        "GET, 20000, -1021, Timestamp for this request"
+    })
+    void startsAnErrorWithTheTextThatHummingbotRequires(String method, long delayMs, int code, String text)
+            throws IOException {
+        String request = fixture.signRequest(method, "v1/order", "symbol=M1&origClientOrderId=absent");
+        long receiveTimeMs = fixture.nowMs + delayMs;
+        fixture.nowMs = receiveTimeMs;
+
+        var response = connection.call(request);
+
+        assertThat(response.getCode()).isEqualTo(code);
+        assertThat(response.body().get("msg").asString()).startsWith(text);
     }
 
     /** A gateway applies an account's rate limit at each accepted login. */

@@ -88,10 +88,7 @@ class HttpPipelineTest {
             connection.sendRequests(
                     IntStream.range(0, orderCount).mapToObj(this::createOrder).toArray(String[]::new));
 
-            assertThat(statuses.get())
-                    .hasSize(orderCount)
-                    .isSubsetOf(200, 503, 504)
-                    .contains(200);
+            assertThat(statuses.get()).hasSize(orderCount).isSubsetOf(200, 503).contains(200);
         }
     }
 

@@ -103,6 +103,14 @@ class OrderUpdateTest {
         assertThat(readUpdates()).containsExactly(expected.split(";", -1));
     }
 
+    /** Hummingbot's stream listener fails on a position without {@code up}. The mark is 7. */
+    @Test
+    void reportsTheUnrealizedProfitOfAPositionAtTheMark() throws IOException {
+        publishFill(FillKind.TAKER, 2);
+
+        assertThat(socket.readMessage().at("/a/P/0/up").asString("")).isEqualTo("4.000000");
+    }
+
     private void publishFill(FillKind kind, long lots) {
         publishFill(1, kind, lots);
     }
@@ -115,6 +123,8 @@ class OrderUpdateTest {
                         .orderId(orderId)
                         .kind(kind)
                         .priceTicks(5)
+                        .positionLots(lots)
+                        .positionCost(5_000_000 * lots)
                         .lots(lots)));
     }
 

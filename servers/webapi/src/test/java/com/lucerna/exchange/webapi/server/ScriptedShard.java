@@ -28,6 +28,7 @@ import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OutcomeUnknownEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
@@ -74,6 +75,7 @@ final class ScriptedShard implements LinkListener {
 
     final ScriptedOrders orders = new ScriptedOrders();
     volatile boolean isCutOff;
+    volatile boolean isOutcomeUnknown;
 
     /** Whether each read finds a new event, which no feed delivers. */
     volatile boolean isFeedFrozen;
@@ -233,6 +235,14 @@ final class ScriptedShard implements LinkListener {
     private void executeRequests(Link link, RequestsDecoder requests) {
         DirectBuffer frame = requests.buffer();
         long requestSequence = requests.firstSequence();
+        if (isOutcomeUnknown) {
+            send(
+                    link,
+                    writer.begin(new OutcomeUnknownEncoder())
+                            .firstSequence(requestSequence)
+                            .count(1));
+            return;
+        }
         for (int offset = requests.limit() + RequestsDecoder.commandsHeaderLength();
                 offset < frame.capacity();
                 offset = MessageList.getNextItemOffset(frame, offset)) {
@@ -303,6 +313,7 @@ final class ScriptedShard implements LinkListener {
                     .tickSizeNanos(1_000_000_000)
                     .lotSizeNanos(1_000_000_000)
                     .maxPriceTicks(1_000)
+                    .markPriceTicks(7)
                     .maxPositionLots(1_000)
                     .sequence(sequence);
         }

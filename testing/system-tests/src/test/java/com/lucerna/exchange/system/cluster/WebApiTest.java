@@ -108,7 +108,7 @@ final class WebApiTest {
         for (int count = 0; count < 50; count++) {
             JsonNode reply = stream.takeReply();
             // A slow machine may refuse the first calls, which then have no effect.
-            if (reply.path("status").asInt() != 503) {
+            if (reply.at("/error/code").asInt(0) != -1008) {
                 orderIds.put(
                         reply.path("id").asInt(),
                         reply.get("result").get("orderId").asLong());
