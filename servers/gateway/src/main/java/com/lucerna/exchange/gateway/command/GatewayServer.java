@@ -19,6 +19,7 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.BootClock;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
@@ -37,7 +38,6 @@ import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
-import org.agrona.concurrent.SystemNanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -171,8 +171,8 @@ final class GatewayServer implements AutoCloseable {
             if (!isFeedShard) {
                 tradingNetworks.add(shardNetworks.getLast());
             }
-            GatewayShard shard = gateway.createShard(
-                    shardIndex, shardNetworks.getLast(), SystemNanoClock.INSTANCE, new SecureRandom());
+            GatewayShard shard =
+                    gateway.createShard(shardIndex, shardNetworks.getLast(), BootClock.INSTANCE, new SecureRandom());
             shards.add(shard);
             watermarkStore.addSyncListener(loop::wake);
             loop.start(shard);
