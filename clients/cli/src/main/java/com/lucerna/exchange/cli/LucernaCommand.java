@@ -1,5 +1,6 @@
 package com.lucerna.exchange.cli;
 
+import java.io.PrintWriter;
 import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.config.FileOwners;
 import com.lucerna.exchange.config.Subcommand;
@@ -26,7 +27,19 @@ import picocli.CommandLine.ScopeType;
 public final class LucernaCommand implements IVersionProvider {
     public static void main(String[] arguments) {
         CpuPlacement.startForProcess();
-        System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+        // Only a PrintWriter directly on the PrintStream reports its errors, which ends an export at a closed pipe.
+        CommandLine commandLine = createCommandLine(arguments.length == 0 ? "" : arguments[0])
+                .setOut(new PrintWriter(System.out, true, System.out.charset()));
+        System.exit(checkStandardOutput(commandLine, commandLine.execute(arguments)));
+    }
+
+    /** Returns {@code exitCode}, unless it implies a complete output and a write to standard output has failed. */
+    private static int checkStandardOutput(CommandLine commandLine, int exitCode) {
+        if (!commandLine.getOut().checkError()) {
+            return exitCode;
+        }
+        commandLine.getErr().println("error: a write to standard output failed; the command has run, but its output is incomplete");
+        return exitCode == CommandLine.ExitCode.OK || exitCode == ExitCodes.HISTORY_INCOMPLETE ? ExitCodes.OUTPUT_FAILED : exitCode;
     }
 
     public static CommandLine createCommandLine() {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.cli.trading;
 
+import com.lucerna.exchange.cli.ExitCodes;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
@@ -20,9 +21,6 @@ import picocli.CommandLine.Spec;
 
 /** A command that logs in at a gateway, does one thing and logs out. */
 abstract class ClientCommand implements Callable<Integer> {
-    static final int EXIT_REJECTED = 3;
-    static final int EXIT_REFUSED = 4;
-    static final int EXIT_UNKNOWN = 5;
 
     @Mixin
     final DeploymentOption deploymentOption = new DeploymentOption();
@@ -47,13 +45,13 @@ abstract class ClientCommand implements Callable<Integer> {
             hasLoggedIn = true;
             return runCommand(client.enableResubmission());
         } catch (ExchangeException.Refused refusal) {
-            return reportFailure(refusal.getMessage() + "; nothing took effect", EXIT_REFUSED);
+            return reportFailure(refusal.getMessage() + "; nothing took effect", ExitCodes.REFUSED);
         } catch (ExchangeException.OutcomeUnknown unknown) {
             return reportFailure(
-                    unknown.getMessage() + " until it expires; read the account before retrying", EXIT_UNKNOWN);
+                    unknown.getMessage() + " until it expires; read the account before retrying", ExitCodes.OUTCOME_UNKNOWN);
         } catch (ExchangeException | IllegalArgumentException exception) {
             if (hasLoggedIn && exception instanceof ExchangeException.SessionFailed) {
-                return reportFailure(exception.getMessage() + "; the command may have executed", EXIT_UNKNOWN);
+                return reportFailure(exception.getMessage() + "; the command may have executed", ExitCodes.OUTCOME_UNKNOWN);
             }
             throw new UserInputException(String.valueOf(exception.getMessage()), exception);
         }
@@ -66,7 +64,7 @@ abstract class ClientCommand implements Callable<Integer> {
     /** Prints {@code message} if the command succeeded and the reject code otherwise, and returns the exit code. */
     final int reportResult(CommandResult result, String message) {
         if (!result.isOk()) {
-            return reportFailure("rejected: " + result.code() + explainRejection(result), EXIT_REJECTED);
+            return reportFailure("rejected: " + result.code() + explainRejection(result), ExitCodes.REJECTED);
         }
         getOutput().println(message);
         return 0;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.cli.trading;
 
+import com.lucerna.exchange.cli.ExitCodes;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.history.HistoryClient;
 import com.lucerna.exchange.client.history.HistoryPage;
@@ -27,7 +28,6 @@ import picocli.CommandLine.Spec;
 
 /** A command that prints the history of a period as CSV. */
 abstract class CsvExportCommand extends TraderCommand {
-    static final int EXIT_INCOMPLETE = 6;
 
     /** A spreadsheet evaluates a cell that starts with one of these. The apostrophe is its own escape. */
     private static final Pattern FORMULA_START = Pattern.compile("^\\s*[=+\\-@']");
@@ -79,14 +79,11 @@ abstract class CsvExportCommand extends TraderCommand {
             throw new UserInputException("--from=" + fromTime + " and --to=" + toTime + " are not a period since 1970");
         }
         printRecords(new HistoryClient(client), MarketDirectory.read(client));
-        if (getOutput().checkError()) {
-            throw new UserInputException("cannot write all records to standard output");
-        }
         gaps.forEach(gap -> Objects.requireNonNull(exportSpec)
                 .commandLine()
                 .getErr()
                 .println("incomplete: the archive has no history " + gap));
-        return gaps.isEmpty() ? 0 : EXIT_INCOMPLETE;
+        return gaps.isEmpty() ? 0 : ExitCodes.HISTORY_INCOMPLETE;
     }
 
     /** Passes the rows of the period to {@code consumer}, and notes the gaps. */
@@ -99,7 +96,7 @@ abstract class CsvExportCommand extends TraderCommand {
                 });
     }
 
-    /** The command names {@code newGaps} and exits with {@link #EXIT_INCOMPLETE}. */
+    /** The command names {@code newGaps} and exits with {@link ExitCodes#HISTORY_INCOMPLETE}. */
     final void noteGaps(Collection<HistoryPage.Gap> newGaps) {
         gaps.addAll(newGaps);
     }

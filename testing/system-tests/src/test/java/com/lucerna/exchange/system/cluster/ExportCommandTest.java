@@ -1,5 +1,11 @@
 package com.lucerna.exchange.system.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.lucerna.exchange.launcher.JavaLauncher;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.CommandResult;
@@ -60,6 +66,24 @@ class ExportCommandTest {
                     .contains(",status,trigger_price\r\n", ",0.003,0.003,FILLED,0.00\r\n")
                     .as("the exported market order")
                     .contains(",BUY,0.00,");
+        }
+    }
+
+    /** Only a child process has the real {@code System.out}, which catches the exception of a failed write. */
+    @ParameterizedTest
+    @ValueSource(strings = {"statement --key KEY", "admin show-key KEY", "cluster status", "admin revoke-key KEY"})
+    void reportsAFailedWriteToStandardOutput(String command) throws Exception {
+        try (ExchangeClient trader = exchange.connectNewTrader()) {
+            String keyId = String.valueOf(trader.getAccount().accountId());
+            Waits.waitUntil("the archive answers", TestExchange.TIMEOUT, () -> runCommand("statement", "--key", keyId).exitCode() == 0);
+            var builder = new ProcessBuilder(JavaLauncher.forThisBuild().createCommandLine(List.of(command.replace("KEY", keyId).split(" "))));
+            builder.environment().put("LUCERNA_DIR", exchange.getDeployment().directory().toString());
+
+            Process process = builder.redirectOutput(new File("/dev/full")).start();
+
+            String errorOutput = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+            assertThat(process.waitFor()).as(errorOutput).isEqualTo(7);
+            assertThat(errorOutput).contains("a write to standard output failed");
         }
     }
 
