@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference;
 
+import com.lucerna.exchange.archive.index.IndexStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderState;
@@ -119,6 +120,34 @@ final class ScriptedHistoryTest {
             assertThat(history.readPage(TRADER, HistoryQuery.EVENTS.withFirstId(lastSequence))
                             .gaps())
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void findsARecentlyFilledOrderAfterTheRowsOfItsPlacementHaveExpired() throws IOException {
+        try (var history = new ArchivedHistory(directory, RulesVersion.CURRENT, driver -> {
+            executeTakerFill(driver);
+            var bid = new OrderRequest(1, Side.BUY, 1, 10_000);
+            bid.clientOrderId = "old-bid";
+            driver.sendCommand(TRADER, bid.encodeCommand());
+            driver.advanceTime(IndexStore.RETENTION_MARGIN_MS + 1);
+            driver.sendCommand(TRADER, Commands.encodePriceReport(Map.of(1, 10_000L)));
+            driver.sendCommand(COUNTERPARTY, new OrderRequest(1, Side.SELL, 1, 10_000).encodeCommand());
+        })) {
+            int fillPosition = history.getEntryCount();
+            history.archiveEntries(0, fillPosition - 1);
+            // A compaction deletes the expired rows while the indexer runs.
+            history.expiryTimeMs = history.getTimeMs(fillPosition);
+            history.store.resetRows();
+            history.appendEntries(fillPosition - 1, fillPosition);
+
+            assertThat(history.readRows(TRADER, HistoryQuery.ORDERS.withClientOrderId("old-bid")))
+                    .extracting(OrderState::filledLots)
+                    .containsExactly(1L);
+            HistoryPage<OrderState> beforePlacement =
+                    history.readPage(TRADER, HistoryQuery.ORDERS.withPeriod(0, history.getTimeMs(1) - 1));
+            assertThat(beforePlacement.rows()).isEmpty();
+            assertThat(beforePlacement.gaps()).hasSize(1);
         }
     }
 

@@ -69,8 +69,7 @@ final class HistoryWriter {
     private long lastOrderTimeMs;
     private long expiryTimeMs;
 
-    /** This writer has seen the first event of every order from this id on. */
-    private long firstContinuousOrderId = Long.MAX_VALUE;
+    
 
     /** Continues after {@code progress}, from the state that {@code accounts} reads. */
     HistoryWriter(IndexStore store, IndexProgress progress, AccountReader accounts, LongSupplier expiryTimeSupplier) {
@@ -200,26 +199,24 @@ final class HistoryWriter {
     private void addOrderRows(int accountId, DirectBuffer message) {
         long orderId = Messages.wrapDecoder(order, message, 0).orderId();
 
-        // An order that was placed during a gap has no row yet, so its later events write one too.
-        if (order.clientOrderIdLength() > 0 && (orderId > lastOrderId || orderId < firstContinuousOrderId)) {
-            int hash = RowMessages.hashClientOrderId(
-                    clientOrderId, order.getClientOrderId(clientOrderId, 0, clientOrderId.length));
-            rows.add(new Row(new RowKey(Table.CLIENT_ORDER_IDS, accountId, hash, orderId, 0), order.marketId()));
-        }
-        if (orderId > lastOrderId) {
+boolean isFirstEvent = orderId > lastOrderId;
+        if (isFirstEvent) {
             if (timeMs != lastOrderTimeMs) {
                 rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, orderId, 0), timeMs));
                 rows.add(new Row(new RowKey(Table.FIRST_ORDER_IDS, RowKey.PUBLIC, 0, timeMs, 0), orderId));
                 orderTimes.addPlacement(orderId, timeMs);
             }
-            firstContinuousOrderId = Math.min(firstContinuousOrderId, orderId);
             lastOrderId = orderId;
             lastOrderTimeMs = timeMs;
         }
-        rows.add(new Row(
-                new RowKey(Table.ORDERS, accountId, order.marketId(), orderId, 0),
-                orderTimes.packTimes(orderId, timeMs),
-                message));
+        long packedTimes = orderTimes.packTimes(orderId, timeMs);
+        rows.add(new Row(new RowKey(Table.ORDERS, accountId, order.marketId(), orderId, 0), packedTimes, message));
+        // The reference must last for the retention of this event. Only one that this writer added recently does.
+        if (order.clientOrderIdLength() > 0 && (isFirstEvent || !OrderTimes.isRecentlyPlaced(packedTimes))) {
+            int hash = RowMessages.hashClientOrderId(
+                    clientOrderId, order.getClientOrderId(clientOrderId, 0, clientOrderId.length));
+            rows.add(new Row(new RowKey(Table.CLIENT_ORDER_IDS, accountId, hash, orderId, 0), order.marketId()));
+        }
     }
 
     private void addFillRows(int accountId, DirectBuffer message) {

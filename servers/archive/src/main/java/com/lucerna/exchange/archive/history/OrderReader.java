@@ -30,6 +30,10 @@ final class OrderReader {
     }
 
     void readOrders() {
+        if (filter.toTimeMs() < expiryTimeMs) {
+            // An updated order outlives the rows of FIRST_ORDER_IDS that exclude it from this period, which is a gap.
+            return;
+        }
         long minId = Math.max(
                 Math.max(filter.fromId(), filter.orderId()),
                 filter.fromTimeMs() == 0 ? 0 : findFirstOrderId(filter.fromTimeMs()));

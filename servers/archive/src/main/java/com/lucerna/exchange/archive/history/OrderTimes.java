@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.history;
 
+import com.lucerna.exchange.archive.index.IndexStore;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -9,7 +10,7 @@ import java.util.Optional;
  */
 final class OrderTimes {
     private static final int TIME_BITS = 45;
-    private static final long MAX_AGE_MS = 120_000;
+    private static final long MAX_AGE_MS = IndexStore.RETENTION_MARGIN_MS;
     private static final int CAPACITY = 1 << 17;
 
     private final long[] firstOrderIds = new long[CAPACITY];
@@ -33,6 +34,11 @@ final class OrderTimes {
         return index < 0 || updateTimeMs - timesMs[index] > MAX_AGE_MS
                 ? updateTimeMs
                 : (updateTimeMs - timesMs[index] + 1) << TIME_BITS | updateTimeMs;
+    }
+
+    /** Returns whether the order was placed at most {@link IndexStore#RETENTION_MARGIN_MS} before its update. */
+    static boolean isRecentlyPlaced(long packedTimes) {
+        return packedTimes >>> TIME_BITS != 0;
     }
 
     static long getUpdateTimeMs(long packedTimes) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.index;
 
+import java.time.Duration;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * again. Thread-safe.
  */
 public final class IndexStore implements AutoCloseable {
+    /** Rows outlive the retention by this time, so a reference may be this much older than the row that it names. */
+    public static final long RETENTION_MARGIN_MS = 120_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(IndexStore.class);
     private static final long CACHE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 16 << 10;
@@ -81,7 +85,7 @@ public final class IndexStore implements AutoCloseable {
         databaseDirectory = directory.resolve("rows");
         unverifiedMarker = directory.resolve("base-unverified");
 
-        retentionSeconds = Math.toIntExact(TimeUnit.DAYS.toSeconds(retentionDays));
+        retentionSeconds = retentionDays == 0 ? 0 : Math.toIntExact(Duration.ofDays(retentionDays).plusMillis(RETENTION_MARGIN_MS).toSeconds());
         cache = new LRUCache(CACHE_BYTES);
         writeOptions = new WriteOptions().setDisableWAL(true);
         options = new Options()
