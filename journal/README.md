@@ -31,7 +31,6 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [lead-request-lifetime](bugs/lead-request-lifetime.md) | open | A request that is stamped during a wrong clock step keeps that step as its lifetime |
 | [lead-restart-between-two-clocks](bugs/lead-restart-between-two-clocks.md) | open | A restart confirms a step that is smaller than the error of a fast clock |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | open | A stop order is cancelled with `MARGIN` after a gap in the prices |
-| [lead-unsubscribe-during-rejection](bugs/lead-unsubscribe-during-rejection.md) | open | `unsubscribe` does not end a rejected account stream |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
 | [record-03-unanswered-login-takes-session](bugs/record-03-unanswered-login-takes-session.md) | open | A login without a reply can take the session |
@@ -228,6 +227,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [lead-tier-order](bugs/lead-tier-order.md) | fixed | `admin set-market` rejects `--tier` options that are out of order |
 | [lead-unequal-fingerprints](bugs/lead-unequal-fingerprints.md) | fixed | Hosts compute different fingerprints during an upgrade, and after an aborted one |
 | [lead-unreported-logout](bugs/lead-unreported-logout.md) | fixed | `close()` can lose the account's orders without a notice |
+| [lead-unsubscribe-during-rejection](bugs/lead-unsubscribe-during-rejection.md) | fixed | `unsubscribe` does not end a rejected account stream |
 | [lead-upgrade-run-archive-timeout](bugs/lead-upgrade-run-archive-timeout.md) | fixed | A slow archive ends `upgrade run` halfway |
 | [leads-clients](bugs/leads-clients.md) | fixed | The testers' leads in the SDK, the gateway and the web API's streams |
 | [ledger-01](bugs/ledger-01-archive-keeps-abandoned-history.md) | fixed | An archive that returns late after a restore serves the abandoned history |

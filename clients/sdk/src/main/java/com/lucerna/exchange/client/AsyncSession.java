@@ -54,7 +54,6 @@ public final class AsyncSession {
     private final Long2ObjectHashMap<PendingQuery<?>> pendingQueries = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<BookSynchronizer> books = new Int2ObjectHashMap<>();
     private final List<SessionListener> accountListeners = new CopyOnWriteArrayList<>();
-    private boolean isAccountFeedRejected;
     private long lastReadPosition;
     private String lastDisconnectReason = "no gateway has answered";
 
@@ -69,6 +68,7 @@ public final class AsyncSession {
         this.group = group;
         this.observer = observer;
         this.session = group.createSession(options, new Dispatcher());
+ session.setUnsubscribeHandler(this::removeConsumers);
         if (shouldConnect) {
             session.connect();
         }
@@ -178,12 +178,20 @@ public final class AsyncSession {
     public void watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
         BookSynchronizer book = books.get(marketId);
         if (book == null) {
-            session.setMarketUnsubscribeHandler(this::removeBook);
             book = new BookSynchronizer(this, group, marketId, () -> reportRejection(FeedKind.MARKET, marketId));
             books.put(marketId, book);
             book.restartSnapshot();
         }
         book.addUpdateHandler(onUpdate);
+    }
+
+    /** A consumer can exist without a subscription, while it reads a snapshot or waits to repeat a rejected attempt. */
+    private void removeConsumers(FeedKind feed, int marketId) {
+        if (feed == FeedKind.MARKET) {
+            removeBook(marketId);
+        } else if (feed == FeedKind.ACCOUNT) {
+            accountListeners.clear();
+        }
     }
 
     private void removeBook(int marketId) {
@@ -231,14 +239,15 @@ public final class AsyncSession {
 
     /**
      * Runs {@code subscribeAction}, and then gives the events, gaps and subscription replies of the {@code ACCOUNT} feed to
-     * {@code listener} too. Earlier listeners remain, unless the application has unsubscribed from the feed.
+     * {@code listener} too, until the application unsubscribes from the feed.
      */
     public void addAccountListener(SessionListener listener, Runnable subscribeAction) {
-        if (!isAccountFeedRejected && !session.isSubscribed(FeedKind.ACCOUNT, 0)) {
-            accountListeners.clear();
-        }
         subscribeAction.run();
         accountListeners.add(listener);
+    }
+
+    public boolean hasAccountListener(SessionListener listener) {
+        return accountListeners.contains(listener);
     }
 
     /** Runs {@code action} after {@code delayMs}, which must be positive, unless the session is closed by then. */
@@ -348,7 +357,6 @@ public final class AsyncSession {
         @Override
         public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
             if (feed == FeedKind.ACCOUNT) {
-                isAccountFeedRejected = !isAccepted;
                 accountListeners.forEach(listener -> listener.onSubscription(feed, marketId, isAccepted));
             }
             if (isAccepted) {

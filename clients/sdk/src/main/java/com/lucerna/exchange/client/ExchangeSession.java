@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import java.util.function.ObjIntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.client.connection.FrameCodecs;
@@ -67,7 +68,7 @@ public final class ExchangeSession {
     private final Subscriptions subscriptions;
     private final EventBacklogs.Backlog privateFrames;
     private final LogTimeEstimate logTime;
-    private IntConsumer marketUnsubscribeHandler = _ -> {};
+    private ObjIntConsumer<FeedKind> unsubscribeHandler = (_, _) -> {};
     private @Nullable ExchangeSession marketData;
 
     private long lastReadId;
@@ -224,15 +225,13 @@ public final class ExchangeSession {
         subscriptions.addSubscription(FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, connector.getLink());
     }
 
-    /** Sets the handler that receives the {@code marketId} of each {@link #unsubscribe} from {@code MARKET}. */
-    void setMarketUnsubscribeHandler(IntConsumer handler) {
-        marketUnsubscribeHandler = handler;
+    /** Sets the handler that receives the arguments of each {@link #unsubscribe}. */
+    void setUnsubscribeHandler(ObjIntConsumer<FeedKind> handler) {
+        unsubscribeHandler = handler;
     }
 
     public void unsubscribe(FeedKind feed, int marketId) {
-        if (feed == FeedKind.MARKET) {
-            marketUnsubscribeHandler.accept(marketId);
-        }
+        unsubscribeHandler.accept(feed, marketId);
         ExchangeSession target = selectSession(feed);
         target.scheduleFlush();
         target.subscriptions.removeSubscription(feed, marketId, target.getLink());

@@ -170,7 +170,6 @@ final class StreamConsumersTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "lead-unsubscribe-during-rejection", message = "subscriptions after unsubscribe")
     void endsARejectedStreamAtUnsubscribe() {
         startStream(6);
         answerSubscribe(7, SubscriptionStatus.REJECTED);
@@ -181,6 +180,21 @@ final class StreamConsumersTest {
         assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID))
                 .as("subscriptions after unsubscribe")
                 .isEmpty();
+    }
+
+    @Test
+    void endsTheRecoveryOfAStreamAtUnsubscribe() {
+        StreamRecorder stream = startStream(6);
+        answerSubscribe(7, SubscriptionStatus.GAP);
+
+        session.unsubscribe(FeedKind.ACCOUNT, 0);
+        AccountReplyEncoder account = writer.begin(new AccountReplyEncoder()).sequence(8);
+        account.positionsCount(0);
+        answerRead(account);
+        fixture.advanceTime(RESUBSCRIBE_DELAY_MS);
+
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).as("archive reads after unsubscribe").isEmpty();
+        assertThat(stream.calls).isEmpty();
     }
 
     @Test

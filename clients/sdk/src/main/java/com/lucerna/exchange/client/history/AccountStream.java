@@ -111,7 +111,7 @@ public final class AccountStream implements SessionListener {
             return;
         }
         isResubscribeScheduled = true;
-        session.scheduleTask(RESUBSCRIBE_DELAY_MS, () -> {
+        scheduleTask(RESUBSCRIBE_DELAY_MS, () -> {
             isResubscribeScheduled = false;
             try {
                 subscribeToFeed();
@@ -120,7 +120,7 @@ public final class AccountStream implements SessionListener {
                 scheduleResubscribe(conflict);
             }
         });
-        callListener(() -> listener.onDelay(cause));
+        notifyListener(() -> listener.onDelay(cause));
     }
 
     @Override
@@ -181,11 +181,11 @@ public final class AccountStream implements SessionListener {
     /** {@code handler} runs as a task of the session, so that an exception of the listener is not lost in a future. */
     private <T> void awaitRead(Supplier<CompletableFuture<T>> read, Consumer<T> handler) {
         var _ = read.get()
-                .whenComplete((result, failure) -> session.scheduleTask(failure == null ? 1 : RETRY_DELAY_MS, () -> {
+                .whenComplete((result, failure) -> scheduleTask(failure == null ? 1 : RETRY_DELAY_MS, () -> {
                     if (failure == null) {
                         handler.accept(result);
                     } else {
-                        callListener(() -> listener.onDelay(Objects.requireNonNullElse(failure.getCause(), failure)));
+                        notifyListener(() -> listener.onDelay(Objects.requireNonNullElse(failure.getCause(), failure)));
                         awaitRead(read, handler);
                     }
                 }));
@@ -195,14 +195,29 @@ public final class AccountStream implements SessionListener {
         if (event.sequence() >= nextSequence) {
             skipTo(event.sequence());
             nextSequence++;
-            callListener(() -> listener.onEvent(event));
+            notifyListener(() -> listener.onEvent(event));
         }
     }
 
     private void skipTo(long sequence) {
         if (sequence > nextSequence) {
-            callListener(() -> listener.onMissingEvents(nextSequence, sequence - 1));
+            notifyListener(() -> listener.onMissingEvents(nextSequence, sequence - 1));
             nextSequence = sequence;
+        }
+    }
+
+    /** An unsubscribe ends the stream's tasks, and with them its subscription attempts and its reads. */
+    private void scheduleTask(long delayMs, Runnable task) {
+        session.scheduleTask(delayMs, () -> {
+            if (session.hasAccountListener(this)) {
+                task.run();
+            }
+        });
+    }
+
+    private void notifyListener(Runnable callback) {
+        if (session.hasAccountListener(this)) {
+            callListener(callback);
         }
     }
 }
