@@ -1,11 +1,11 @@
 package com.lucerna.exchange.cli;
 
-import java.io.PrintWriter;
 import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.config.FileOwners;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -38,8 +38,12 @@ public final class LucernaCommand implements IVersionProvider {
         if (!commandLine.getOut().checkError()) {
             return exitCode;
         }
-        commandLine.getErr().println("error: a write to standard output failed; the command has run, but its output is incomplete");
-        return exitCode == CommandLine.ExitCode.OK || exitCode == ExitCodes.HISTORY_INCOMPLETE ? ExitCodes.OUTPUT_FAILED : exitCode;
+        commandLine
+                .getErr()
+                .println("error: a write to standard output failed; the command has run, but its output is incomplete");
+        return exitCode == CommandLine.ExitCode.OK || exitCode == ExitCodes.HISTORY_INCOMPLETE
+                ? ExitCodes.OUTPUT_FAILED
+                : exitCode;
     }
 
     public static CommandLine createCommandLine() {

@@ -68,7 +68,7 @@ public final class AsyncSession {
         this.group = group;
         this.observer = observer;
         this.session = group.createSession(options, new Dispatcher());
- session.setUnsubscribeHandler(this::removeConsumers);
+        session.setUnsubscribeHandler(this::removeConsumers);
         if (shouldConnect) {
             session.connect();
         }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.client;
 
-import java.util.function.ObjIntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.client.connection.FrameCodecs;
@@ -32,7 +31,7 @@ import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;

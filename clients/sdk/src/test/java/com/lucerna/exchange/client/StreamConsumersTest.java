@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.client.history.AccountEvent;
 import com.lucerna.exchange.client.history.AccountStream;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
@@ -193,7 +192,9 @@ final class StreamConsumersTest {
         answerRead(account);
         fixture.advanceTime(RESUBSCRIBE_DELAY_MS);
 
-        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).as("archive reads after unsubscribe").isEmpty();
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID))
+                .as("archive reads after unsubscribe")
+                .isEmpty();
         assertThat(stream.calls).isEmpty();
     }
 

@@ -19,6 +19,7 @@ const STATE_CLASSES = {
   ABORTED: "warning",
   UNREACHABLE: "bad",
   NOT_READY: "bad",
+  STALLED: "bad",
   DIVERGED: "bad",
   DEGRADED: "bad",
   SUPERSEDED: "bad",

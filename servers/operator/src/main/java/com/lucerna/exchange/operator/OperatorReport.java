@@ -88,6 +88,7 @@ public record OperatorReport(
      * The replicated state.
      *
      * @param isLoaded false while a snapshot is being restored
+     * @param stalledPosition the first input position that a stalled engine has not finished; otherwise 0
      * @param requestCount client requests executed by this process, live or replayed
      * @param divergenceCount how often this operator abandoned its state over an output hash or a state digest
      * @param disagreeingOperatorIds on the leader, the operators whose output hash differs from its own
@@ -97,6 +98,7 @@ public record OperatorReport(
             int rulesVersion,
             long position,
             long timeMs,
+            long stalledPosition,
             long requestCount,
             long requestsPerSecond,
             long stateBytes,
@@ -160,6 +162,6 @@ public record OperatorReport(
 
     /** Returns whether {@code /health} answers 200. */
     public boolean canServe() {
-        return hasRecovered() && service.isConnected();
+        return hasRecovered() && service.isConnected() && execution.stalledPosition() == 0;
     }
 }

@@ -5,6 +5,7 @@ import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.execution.EngineAgent;
+import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.operator.feed.FeedAgent;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -33,6 +34,7 @@ final class OperatorReporter {
     private final EngineAgent engine;
     private final FeedAgent feed;
     private final RecoveryAlarms recoveryAlarms;
+    private final EngineStallDetector stallDetector = new EngineStallDetector();
     private volatile OperatorReport report;
     private long rateStartNs;
     private long rateStartCount;
@@ -59,6 +61,10 @@ final class OperatorReporter {
     }
 
     void updateReport() {
+        stallDetector.recordSample(
+                engine.getPendingSlotSequence(),
+                replica.getHasher().getEngineStatus().getPosition() + 1,
+                clock.nanoTime());
         long elapsedNs = clock.nanoTime() - rateStartNs;
         if (elapsedNs >= RATE_INTERVAL_NS) {
             long newCount = feed.getExecutedRequestCount() - rateStartCount;
@@ -118,6 +124,7 @@ final class OperatorReporter {
                 replica.getSubmittedState().getRulesVersion(),
                 replica.getHasher().getEngineStatus().getPosition(),
                 replica.getHasher().getEngineStatus().getTimeMs(),
+                stallDetector.getStalledPosition(),
                 feed.getExecutedRequestCount(),
                 requestsPerSecond,
                 engine.getStateBytes(),
@@ -163,6 +170,7 @@ final class OperatorReporter {
 
     private List<String> listAlarms() {
         List<String> alarms = new ArrayList<>();
+        stallDetector.findAlarm().ifPresent(alarms::add);
         if (consensus.raftEvents.isRecoveryUnconfirmed()) {
             alarms.add("Recovery ended without a server that was declared lost; a rollback could be undetected.");
         }
@@ -196,6 +204,24 @@ final class OperatorReporter {
         for (String fileName : consensus.snapshots.getStatus().damagedFiles()) {
             alarms.add("The snapshot file=" + fileName + " was damaged; check this operator's disk.");
         }
+        // A stalled engine stops checkpoints and archives too, and their alarms would name a wrong cause.
+        if (!stallDetector.isStalled()) {
+            addPruningAlarms(alarms);
+        }
+        if (Math.abs(consensus.logClock.getClockOffsetMs()) > MAX_CLOCK_OFFSET_MS) {
+            alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());
+        }
+        if (!replica.getControlEntries().isRetired()) {
+            consensus.health.addAlarms(alarms);
+        }
+        if (raft.getRole() == RaftRole.LEADER && !replica.getControlEntries().isRetired()) {
+            addLeaderAlarms(alarms);
+        }
+        alarms.addAll(consensus.snapshots.listCheckpointAlarms());
+        return alarms;
+    }
+
+    private void addPruningAlarms(List<String> alarms) {
         if (consensus.restorer.isAwaitingLog() && consensus.logSpace.isExhausted()) {
             alarms.add(
                     "The full log has entries that no archive has, so no snapshot replaces it. Start the archive, or run '"
@@ -209,17 +235,6 @@ final class OperatorReporter {
             alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " of budgetBytes="
                     + consensus.logSpace.getBudgetBytes() + " until a checkpoint is signed and archived.");
         }
-        if (Math.abs(consensus.logClock.getClockOffsetMs()) > MAX_CLOCK_OFFSET_MS) {
-            alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());
-        }
-        if (!replica.getControlEntries().isRetired()) {
-            consensus.health.addAlarms(alarms);
-        }
-        if (raft.getRole() == RaftRole.LEADER && !replica.getControlEntries().isRetired()) {
-            addLeaderAlarms(alarms);
-        }
-        alarms.addAll(consensus.snapshots.listCheckpointAlarms());
-        return alarms;
     }
 
     private void addLeaderAlarms(List<String> alarms) {

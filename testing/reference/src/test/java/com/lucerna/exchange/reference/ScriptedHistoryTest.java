@@ -1,8 +1,8 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.archive.index.IndexStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;

@@ -48,10 +48,12 @@ abstract class ClientCommand implements Callable<Integer> {
             return reportFailure(refusal.getMessage() + "; nothing took effect", ExitCodes.REFUSED);
         } catch (ExchangeException.OutcomeUnknown unknown) {
             return reportFailure(
-                    unknown.getMessage() + " until it expires; read the account before retrying", ExitCodes.OUTCOME_UNKNOWN);
+                    unknown.getMessage() + " until it expires; read the account before retrying",
+                    ExitCodes.OUTCOME_UNKNOWN);
         } catch (ExchangeException | IllegalArgumentException exception) {
             if (hasLoggedIn && exception instanceof ExchangeException.SessionFailed) {
-                return reportFailure(exception.getMessage() + "; the command may have executed", ExitCodes.OUTCOME_UNKNOWN);
+                return reportFailure(
+                        exception.getMessage() + "; the command may have executed", ExitCodes.OUTCOME_UNKNOWN);
             }
             throw new UserInputException(String.valueOf(exception.getMessage()), exception);
         }

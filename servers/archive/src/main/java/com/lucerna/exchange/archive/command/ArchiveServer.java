@@ -21,6 +21,7 @@ import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -65,6 +66,7 @@ final class ArchiveServer {
     private final AgentLoop serverLoop = new AgentLoop("history-server").setMaxBlockNs(LOOP_BLOCK_NS);
     private final IndexStore store;
     private final HistoryIndexer indexer;
+    private final EngineStallDetector stallDetector = new EngineStallDetector();
     private final List<PeriodicTask> tasks;
     private final HistoryServer historyServer;
     private final LogCopier logCopier;
@@ -161,10 +163,11 @@ final class ArchiveServer {
         var telemetry = new TelemetryServer(
                 new InetSocketAddress(config.host(), config.statusPort()),
                 createMetrics(),
-                () -> getLagMs() < MAX_LAG_MS,
+                () -> getLagMs() < MAX_LAG_MS && !stallDetector.isStalled(),
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus()));
         var _ = createExecutor("registry", 1)
                 .scheduleWithFixedDelay(clusters::refreshClusters, 0, REGISTRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        var _ = createExecutor("stall-detector", 1).scheduleWithFixedDelay(this::sampleEngine, 0, 1, TimeUnit.SECONDS);
         ScheduledExecutorService taskExecutor = createExecutor("index-tasks", 1);
         for (PeriodicTask task : tasks) {
             var _ = taskExecutor.scheduleWithFixedDelay(task, 0, 1, TimeUnit.SECONDS);
@@ -174,6 +177,11 @@ final class ArchiveServer {
         indexLoop.start(indexer);
         serverLoop.start(historyServer);
         return telemetry;
+    }
+
+    private void sampleEngine() {
+        long position = indexer.getExecutingPosition();
+        stallDetector.recordSample(position, position, System.nanoTime());
     }
 
     private Metrics createMetrics() {
@@ -212,6 +220,7 @@ final class ArchiveServer {
                 getLagMs(),
                 indexer.getIndexedState().position(),
                 getIndexLagMs(),
+                stallDetector.getStalledPosition(),
                 log.getSizeBytes(),
                 catalog.listSnapshots().stream()
                         .map(snapshot -> snapshot.getCheckpoint().epoch())
@@ -225,6 +234,7 @@ final class ArchiveServer {
         snapshotCopier.findAlarm().ifPresent(alarms::add);
         store.findAlarm().ifPresent(alarms::add);
         indexer.findAlarm().ifPresent(alarms::add);
+        stallDetector.findAlarm().ifPresent(alarms::add);
         tasks.forEach(task -> task.findAlarm().ifPresent(alarms::add));
         if (getIndexLagMs() >= MAX_LAG_MS) {
             alarms.add("History reads are refused until the index reaches position=" + log.getLastPosition());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param archivedPosition the last input position that is durable here
  * @param lagMs the age of the last entry; an idle cluster logs an entry every 500 ms
  * @param indexedPosition the last position that history reads cover; 0 during the replay after a start
+ * @param stalledPosition the input position at which the index's engine is stalled; otherwise 0
  * @param holes the missing positions between the first and the last entry
  */
 public record ArchiveStatus(
@@ -22,6 +23,7 @@ public record ArchiveStatus(
         long lagMs,
         long indexedPosition,
         long indexLagMs,
+        long stalledPosition,
         long logBytes,
         List<Long> snapshotEpochs,
         List<LogRange> holes,

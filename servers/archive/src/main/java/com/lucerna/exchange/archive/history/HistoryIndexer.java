@@ -7,6 +7,7 @@ import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.archive.replay.ArchiveReplay;
 import com.lucerna.exchange.archive.replay.StartState;
+import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
@@ -65,6 +66,7 @@ public final class HistoryIndexer implements Agent {
     private final Executor writeExecutor;
     private final NanoClock clock;
     private final AtomicLong awaitedPosition = new AtomicLong();
+    private final AtomicLong executingPosition = new AtomicLong(EngineStallDetector.IDLE);
     private Runnable progressListener = () -> {};
     private OutputBatch batch = new OutputBatch(0);
     private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(0);
@@ -132,6 +134,11 @@ public final class HistoryIndexer implements Agent {
     /** Any thread may call it. */
     public IndexedState getIndexedState() {
         return indexed;
+    }
+
+    /** Returns the position of the entry that the engine is executing, or {@link EngineStallDetector#IDLE}. Thread-safe. */
+    public long getExecutingPosition() {
+        return executingPosition.get();
     }
 
     /** Ends the batch once it reaches {@code position}, and returns whether that is a new request. Thread-safe. */
@@ -216,7 +223,7 @@ public final class HistoryIndexer implements Agent {
                 break;
             }
             int startOffset = batch.outputs.getLength();
-            LogEntry entry = current.replay.executeNextEntry(batch.outputs);
+            LogEntry entry = executeNextEntry(current.replay);
             if (entry == null) {
                 submitBatch(current);
                 // A failure of these writes must not become part of the gap.
@@ -247,6 +254,15 @@ public final class HistoryIndexer implements Agent {
             submitBatch(current);
         }
         return entryCount;
+    }
+
+    private @Nullable LogEntry executeNextEntry(ArchiveReplay replay) {
+        executingPosition.setRelease(replay.getState().getPosition() + 1);
+        try {
+            return replay.executeNextEntry(batch.outputs);
+        } finally {
+            executingPosition.setRelease(EngineStallDetector.IDLE);
+        }
     }
 
     /** Starts to write once the replay has reached the index. Returns false if that ended the run. */

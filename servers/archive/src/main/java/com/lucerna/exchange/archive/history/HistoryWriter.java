@@ -69,8 +69,6 @@ final class HistoryWriter {
     private long lastOrderTimeMs;
     private long expiryTimeMs;
 
-    
-
     /** Continues after {@code progress}, from the state that {@code accounts} reads. */
     HistoryWriter(IndexStore store, IndexProgress progress, AccountReader accounts, LongSupplier expiryTimeSupplier) {
         this.store = store;
@@ -199,7 +197,7 @@ final class HistoryWriter {
     private void addOrderRows(int accountId, DirectBuffer message) {
         long orderId = Messages.wrapDecoder(order, message, 0).orderId();
 
-boolean isFirstEvent = orderId > lastOrderId;
+        boolean isFirstEvent = orderId > lastOrderId;
         if (isFirstEvent) {
             if (timeMs != lastOrderTimeMs) {
                 rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, orderId, 0), timeMs));

@@ -1,13 +1,12 @@
 package com.lucerna.exchange.archive.index;
 
-import java.time.Duration;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -85,7 +84,11 @@ public final class IndexStore implements AutoCloseable {
         databaseDirectory = directory.resolve("rows");
         unverifiedMarker = directory.resolve("base-unverified");
 
-        retentionSeconds = retentionDays == 0 ? 0 : Math.toIntExact(Duration.ofDays(retentionDays).plusMillis(RETENTION_MARGIN_MS).toSeconds());
+        retentionSeconds = retentionDays == 0
+                ? 0
+                : Math.toIntExact(Duration.ofDays(retentionDays)
+                        .plusMillis(RETENTION_MARGIN_MS)
+                        .toSeconds());
         cache = new LRUCache(CACHE_BYTES);
         writeOptions = new WriteOptions().setDisableWAL(true);
         options = new Options()

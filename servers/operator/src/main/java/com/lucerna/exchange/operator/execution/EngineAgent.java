@@ -95,6 +95,12 @@ public final class EngineAgent implements Agent {
         return engine == null ? 0 : engine.maintainMemory();
     }
 
+    /** Returns the sequence number of the first unexecuted slot, or {@link EngineStallDetector#IDLE}. Thread-safe. */
+    public long getPendingSlotSequence() {
+        long executedCount = pipeline.getExecutedCount();
+        return executedCount < pipeline.getSubmittedCount() ? executedCount : EngineStallDetector.IDLE;
+    }
+
     public long getStateBytes() {
         return stateBytes.getValue();
     }

@@ -54,7 +54,7 @@ final class BackupRunbookTest extends RunbookFixture {
                             <= 1);
             cluster.listOperators().forEach(cluster::killNode);
 
-            runbooks.setVariable("NODE", leader.getName()).runBlock("An input that crashes every operator", 0);
+            runbooks.setVariable("NODE", leader.getName()).runBlock("An input that stops every engine", 0);
             waitForOpenOrder(trader, CrashingOperator.FATAL_CLIENT_ORDER_ID);
         }
     }

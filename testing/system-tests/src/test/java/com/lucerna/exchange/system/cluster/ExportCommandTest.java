@@ -1,11 +1,5 @@
 package com.lucerna.exchange.system.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.lucerna.exchange.launcher.JavaLauncher;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.CommandResult;
@@ -15,15 +9,21 @@ import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.system.settlement.CommandRun;
+import java.io.File;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The command line's exports, on real processes. */
 class ExportCommandTest {
@@ -75,9 +75,14 @@ class ExportCommandTest {
     void reportsAFailedWriteToStandardOutput(String command) throws Exception {
         try (ExchangeClient trader = exchange.connectNewTrader()) {
             String keyId = String.valueOf(trader.getAccount().accountId());
-            Waits.waitUntil("the archive answers", TestExchange.TIMEOUT, () -> runCommand("statement", "--key", keyId).exitCode() == 0);
-            var builder = new ProcessBuilder(JavaLauncher.forThisBuild().createCommandLine(List.of(command.replace("KEY", keyId).split(" "))));
-            builder.environment().put("LUCERNA_DIR", exchange.getDeployment().directory().toString());
+            Waits.waitUntil(
+                    "the archive answers",
+                    TestExchange.TIMEOUT,
+                    () -> runCommand("statement", "--key", keyId).exitCode() == 0);
+            var builder = new ProcessBuilder(JavaLauncher.forThisBuild()
+                    .createCommandLine(List.of(command.replace("KEY", keyId).split(" "))));
+            builder.environment()
+                    .put("LUCERNA_DIR", exchange.getDeployment().directory().toString());
 
             Process process = builder.redirectOutput(new File("/dev/full")).start();
 

@@ -54,7 +54,7 @@ public final class ClusterCommand implements Subcommand {
     @Command(
             name = "status",
             description =
-                    "Show every server, the alarms and whether clients can trade. The exit code is 1 unless an operator leads.")
+                    "Show every server, the alarms and whether clients can trade. The exit code is 1 if the servers accept no requests, or an engine is stalled.")
     static final class Status implements Callable<Integer> {
         @Mixin
         private final DeploymentOption deploymentOption = new DeploymentOption();
@@ -77,7 +77,7 @@ public final class ClusterCommand implements Subcommand {
                 System.out.println("Trading: " + status.trading().state() + ". "
                         + status.trading().reason());
             }
-            return report.findLeader().isPresent() ? 0 : 1;
+            return report.isServing() ? 0 : 1;
         }
     }
 

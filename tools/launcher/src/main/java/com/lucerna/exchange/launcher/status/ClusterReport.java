@@ -5,6 +5,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -41,10 +42,13 @@ public record ClusterReport(List<ClusterConfig> clusters, List<Node> nodes, Map<
         return StatusClient.selectLeader(statuses);
     }
 
-    /** Returns an operator's role or {@code LOADING}; {@code READY} or {@code NOT_READY}; or {@code UNREACHABLE}. */
+    /** Returns an operator's role or {@code LOADING}; {@code READY} or {@code NOT_READY}; {@code STALLED}; or {@code UNREACHABLE}. */
     public String describeState(Node node) {
         if (!statuses.containsKey(node)) {
             return "UNREACHABLE";
+        }
+        if (getStalledPosition(node) != 0) {
+            return "STALLED";
         }
         return findOperatorReport(node)
                 .map(report -> isLoading(report) ? "LOADING" : report.role().name())
@@ -65,6 +69,22 @@ public record ClusterReport(List<ClusterConfig> clusters, List<Node> nodes, Map<
     private static boolean isLoading(OperatorReport report) {
         return report.role() != OperatorRole.LEADER
                 && (!report.execution().isLoaded() || report.execution().timeMs() == 0);
+    }
+
+    /** Returns the input position at which the engine of an operator or an archive is stalled, and otherwise 0. */
+    long getStalledPosition(Node node) {
+        JsonNode status = statuses.get(node);
+        return status == null ? 0 : status.findPath("stalledPosition").asLong(0);
+    }
+
+    /** Returns whether a ready gateway and a leader accept requests, and no server's engine is stalled. */
+    public boolean isServing() {
+        return hasReadyGateway()
+                && findLeader()
+                        .flatMap(this::findOperatorReport)
+                        .filter(leader -> leader.admission() != Admission.NONE)
+                        .isPresent()
+                && nodes.stream().allMatch(node -> getStalledPosition(node) == 0);
     }
 
     boolean isReady(Node node) {

@@ -27,6 +27,21 @@ public record TradingStatus(State state, String reason) {
             return new TradingStatus(State.UNKNOWN, "No server answers: all are down, or this host cannot reach them.");
         }
         Optional<Node> leader = report.findLeader().filter(node -> node.generation() == activeGeneration);
+        List<Node> operators = report.nodes().stream()
+                .filter(node -> node.generation() == activeGeneration)
+                .toList();
+        List<Node> stalled = operators.stream()
+                .filter(node -> report.getStalledPosition(node) != 0)
+                .toList();
+        if (!stalled.isEmpty()
+                && (2 * stalled.size() >= operators.size()
+                        || leader.filter(stalled::contains).isPresent())) {
+            return new TradingStatus(
+                    State.STOPPED,
+                    stalled.stream()
+                            .map(node -> node.getName() + " at position=" + report.getStalledPosition(node))
+                            .collect(Collectors.joining(", ", "The engine is stalled on ", ".")));
+        }
         if (leader.isEmpty()) {
             return report.hasReadyGateway()
                     ? new TradingStatus(State.UNKNOWN, "A gateway reports a leader, but none answers this host.")
