@@ -26,6 +26,10 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    public boolean logsArchiveProgress() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean reportsInvalidField() {
         return version >= RulesVersion.V3;
     }

@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.RecoveryState;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.replication.state.ArchiveProgress;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param role as gateways see it
  * @param isActiveCluster whether this operator's cluster is the one that takes orders
  * @param epoch the epoch in progress
+ * @param archives the replication slots, and how far the log is released; absent in a report of an earlier release
  * @param alarms conditions that need attention, as sentences
  * @param awaitedServers the operators and gateways that its recovery waits for; absent in a report of an earlier release
  */
@@ -37,6 +39,7 @@ public record OperatorReport(
         Execution execution,
         SnapshotStatus snapshots,
         Handoff handoff,
+        @Nullable ArchiveProgress archives,
         List<String> alarms,
         @Nullable List<String> awaitedServers) {
     public static final int FORMAT_VERSION = 1;

@@ -99,6 +99,7 @@ final class OperatorReporter {
                 describeExecution(),
                 consensus.snapshots.getStatus(),
                 describeHandoff(),
+                consensus.standbys.getArchivePin().getProgress(),
                 listAlarms(),
                 recoveryAlarms.listAwaitedServers());
     }
@@ -162,7 +163,8 @@ final class OperatorReporter {
                                 && registeredEpoch >= handoffEpoch - 1),
                 replica.getControlEntries().isActivated()
                         && replica.getControlEntries().isRetired()
-                        && consensus.standbys.getArchivePin().mayLackEntries(state.getPosition()),
+                        && consensus.standbys.getArchivePin().getWatermark().awaitsArchive()
+                        && consensus.standbys.getArchivePin().isUnarchived(state.getPosition()),
                 isImporting && consensus.standbyHealth.hasDiverged(),
                 isImporting ? consensus.standbyHealth.listBlockingDefects() : List.of(),
                 consensus.standbys.listUnusableGenerations());

@@ -2,8 +2,7 @@ package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.operator.handoff.ArchivePin;
-import com.lucerna.exchange.operator.handoff.CompleteArchives;
+import com.lucerna.exchange.operator.handoff.WatermarkFields;
 import com.lucerna.exchange.operator.leadership.NodeHealth;
 import com.lucerna.exchange.operator.link.LinkProbe;
 import com.lucerna.exchange.operator.link.ServingStatus;
@@ -61,7 +60,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 && parts.raft.isRecovered()
                 && parts.raft.hasLiveLeader()
                 && !parts.logSpace.isClosedToPins());
-        ArchivePin.Status archives = parts.standbys.getArchivePin().getStatus();
+
         parts.peers
                 .beginMessage(peerStatusEncoder)
                 .timeMs(parts.logClock.getConfirmedTimeMs())
@@ -81,13 +80,6 @@ final class PeerProtocol implements OperatorLink.Handler {
                                 : SnapshotAligner.CANNOT_SIGN)
                 .canLead(FrameWriter.toFlag(health.canLead()))
                 .probeId(parts.health.getProbe(peerId).startProbe(parts.clock.nanoTime()))
-                .archiveMode(archives.coverage().mode())
-                .archiveFirstPosition(archives.coverage().archives().firstPosition())
-                .archiveContinuousPosition(archives.coverage().archives().continuousPosition())
-                .archiveIdMask(archives.coverage().archives().idMask())
-                .archiveCoveredPosition(archives.coverage().continuousPosition())
-                .archivedPosition(archives.archivedPosition())
-                .archivedTimeMs(archives.archivedTimeMs())
                 .lastLogIndex(parts.log.getLastIndex())
                 .baseLogIndex(parts.log.getBaseIndex())
                 .unusableMask(getUnusableMask())
@@ -95,6 +87,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .reachedShardCount(health.reachedShardCount())
                 .serviceDelayNs(health.serviceDelayNs())
                 .failedDelayNs(health.failedDelayNs());
+        WatermarkFields.encodeWatermark(parts.standbys.getArchivePin().getWatermark(), peerStatusEncoder);
         parts.witnesses.encodeEntries(peerStatusEncoder);
         parts.peers.sendMessage(peerId, peerStatusEncoder);
     }
@@ -144,18 +137,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
-        parts.standbys
-                .getArchivePin()
-                .recordPeerStatus(new ArchivePin.Status(
-                        new ArchivePin.Coverage(
-                                status.archiveMode(),
-                                new CompleteArchives(
-                                        status.archiveFirstPosition(),
-                                        status.archiveContinuousPosition(),
-                                        status.archiveIdMask()),
-                                status.archiveCoveredPosition()),
-                        status.archivedPosition(),
-                        status.archivedTimeMs()));
+        parts.standbys.getArchivePin().mergeWatermark(WatermarkFields.decodeWatermark(status));
         parts.restorer.getPeerLogs().recordStatus(peerId, status, parts.clock.nanoTime());
         // An earlier release sends no hasState.
         boolean hasState = status.hasState() == Flag.YES || status.position() > 0;

@@ -79,7 +79,7 @@ final class BackupBuilder {
                         }
                     }
                 });
-        HistoryCopier.copyArchiveCoverage(source, target);
+
         return DataLocation.locateBackup(directory, generation);
     }
 

@@ -3,7 +3,6 @@ package com.lucerna.exchange.replay;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.storage.LogSettings;
@@ -65,13 +64,6 @@ final class HistoryCopier {
                         addedEntry.getLength());
             }
         });
-        copyArchiveCoverage(history, target);
-    }
-
-    /** Without it, the restored operators would prune for the first archive that reports, however incomplete. */
-    static void copyArchiveCoverage(ReplaySource source, DataLocation target) {
-        source.findArchiveCoverage()
-                .ifPresent(coverage -> ArchiveExpectation.saveCoverage(target.logDirectory(), coverage));
     }
 
     /** Creates an intact log that starts after {@code start}. */

@@ -5,8 +5,6 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
-import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
@@ -103,11 +101,6 @@ final class RecordedHistory implements ReplaySource {
     /** Returns the address of the entry that {@code cursor} has read last. */
     LogAddress getAddress(EntryCursor cursor) {
         return new LogAddress(cluster.generation(), cursor.getIndex(), log.findTerm(cursor.getIndex()));
-    }
-
-    @Override
-    public Optional<ArchivePin.Coverage> findArchiveCoverage() {
-        return ArchiveExpectation.findCoverage(location.logDirectory());
     }
 
     @Override

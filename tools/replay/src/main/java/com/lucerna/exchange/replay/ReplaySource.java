@@ -7,7 +7,6 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.OperatorNode;
-import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
@@ -82,9 +81,6 @@ public interface ReplaySource extends AutoCloseable {
     }
 
     Optional<CheckpointCertificate> findCertificate(long epoch);
-
-    /** Returns what the most complete archive held, as far as the source knows. */
-    Optional<ArchivePin.Coverage> findArchiveCoverage();
 
     /** Describes why the entries end before the source's last one. */
     Optional<String> findDamage();

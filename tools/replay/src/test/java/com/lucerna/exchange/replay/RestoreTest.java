@@ -13,8 +13,6 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
-import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
@@ -269,20 +267,6 @@ class RestoreTest {
             return Files.readAllBytes(segment)[47] != 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    @Test
-    void keepsWhatTheArchivesHaveCovered() {
-        var coverage = new ArchivePin.Coverage(1, 3);
-        ArchiveExpectation.saveCoverage(source.logDirectory(), coverage);
-
-        restoreOperators(exchange.deployment);
-
-        assertThat(ArchiveExpectation.findCoverage(source.logDirectory())).hasValue(coverage);
-        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
-            DataLocation backup = exchange.buildBackup(history, exchange.certifyEpoch(4), directory.resolve("backup"));
-            assertThat(ArchiveExpectation.findCoverage(backup.logDirectory())).hasValue(coverage);
         }
     }
 

@@ -17,14 +17,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  *   8 int64 input position    16 int64 log time         24 int64 epoch in progress
  *  32 int32 generation        36 int32 rules version
  *  40 output hash             72 {@link HandoffPlan}
- * 128 int64 aborted announcement ids, to the end
+ * 128 {@link ArchiveProgress}, if the rules log it; then int64 aborted announcement ids, to the end
  * </pre>
  */
 public final class ClusterChunk {
     private static final int FORMAT_VERSION = 1;
     private static final int HASH_OFFSET = 40;
     private static final int PLAN_OFFSET = HASH_OFFSET + OutputChain.HASH_BYTES;
-    private static final int IDS_OFFSET = PLAN_OFFSET + HandoffPlan.ENCODED_BYTES;
+    private static final int FIXED_BYTES = PLAN_OFFSET + HandoffPlan.ENCODED_BYTES;
 
     private final ClusterState state;
     private final byte[] outputHash;
@@ -46,7 +46,7 @@ public final class ClusterChunk {
      */
     @SuppressWarnings("EnumOrdinal")
     public static ClusterChunk decode(DirectBuffer buffer, int offset, int length) {
-        if (length < IDS_OFFSET || length % Long.BYTES != 0) {
+        if (length < FIXED_BYTES || length % Long.BYTES != 0) {
             throw new StateFormatException("cluster chunk has an invalid length=" + length);
         }
         int formatVersion = buffer.getInt(offset, LITTLE_ENDIAN);
@@ -57,8 +57,18 @@ public final class ClusterChunk {
         }
         byte[] outputHash = new byte[OutputChain.HASH_BYTES];
         buffer.getBytes(offset + HASH_OFFSET, outputHash);
+        ArchiveProgress archiveProgress = ArchiveProgress.INITIAL;
+        int idsOffset = FIXED_BYTES;
+        if (ArchiveProgress.isLogged(buffer.getInt(offset + 36, LITTLE_ENDIAN))) {
+            try {
+                archiveProgress = ArchiveProgress.decode(buffer, offset + FIXED_BYTES, length - FIXED_BYTES);
+            } catch (IllegalArgumentException e) {
+                throw new StateFormatException("cluster chunk is malformed: " + e.getMessage());
+            }
+            idsOffset += archiveProgress.getEncodedBytes();
+        }
         List<Long> abortedIds = new ArrayList<>();
-        for (int idOffset = IDS_OFFSET; idOffset < length; idOffset += Long.BYTES) {
+        for (int idOffset = idsOffset; idOffset < length; idOffset += Long.BYTES) {
             abortedIds.add(buffer.getLong(offset + idOffset, LITTLE_ENDIAN));
         }
         var state = new ClusterState(
@@ -69,6 +79,7 @@ public final class ClusterChunk {
                 buffer.getInt(offset + 36, LITTLE_ENDIAN),
                 HandoffPhase.values()[phaseCode],
                 HandoffPlan.decode(buffer, offset + PLAN_OFFSET),
+                archiveProgress,
                 abortedIds);
         return new ClusterChunk(state, outputHash);
     }
@@ -76,7 +87,11 @@ public final class ClusterChunk {
     @SuppressWarnings("EnumOrdinal")
     public byte[] encode() {
         List<Long> abortedIds = state.getAbortedIds();
-        byte[] bytes = new byte[IDS_OFFSET + abortedIds.size() * Long.BYTES];
+        byte[] archiveBytes = ArchiveProgress.isLogged(state.getRulesVersion())
+                ? state.getArchiveProgress().encode()
+                : new byte[0];
+        int idsOffset = FIXED_BYTES + archiveBytes.length;
+        byte[] bytes = new byte[idsOffset + abortedIds.size() * Long.BYTES];
         var buffer = new UnsafeBuffer(bytes);
         buffer.putInt(0, FORMAT_VERSION, LITTLE_ENDIAN);
         buffer.putInt(4, state.getPhase().ordinal(), LITTLE_ENDIAN);
@@ -87,8 +102,9 @@ public final class ClusterChunk {
         buffer.putInt(36, state.getRulesVersion(), LITTLE_ENDIAN);
         buffer.putBytes(HASH_OFFSET, outputHash);
         state.getPlan().encode(buffer, PLAN_OFFSET);
+        buffer.putBytes(FIXED_BYTES, archiveBytes);
         for (int i = 0; i < abortedIds.size(); i++) {
-            buffer.putLong(IDS_OFFSET + i * Long.BYTES, abortedIds.get(i), LITTLE_ENDIAN);
+            buffer.putLong(idsOffset + i * Long.BYTES, abortedIds.get(i), LITTLE_ENDIAN);
         }
         return bytes;
     }

@@ -15,6 +15,7 @@ public final class ClusterState {
     private int rulesVersion;
     private HandoffPhase phase;
     private HandoffPlan plan;
+    private ArchiveProgress archiveProgress;
     /** An aborted id is never announced again, because a certificate that voids it may exist. */
     private final List<Long> abortedIds;
 
@@ -26,6 +27,7 @@ public final class ClusterState {
             int rulesVersion,
             HandoffPhase phase,
             HandoffPlan plan,
+            ArchiveProgress archiveProgress,
             List<Long> abortedIds) {
         this.position = position;
         this.timeMs = timeMs;
@@ -34,16 +36,27 @@ public final class ClusterState {
         this.rulesVersion = rulesVersion;
         this.phase = phase;
         this.plan = plan;
+        this.archiveProgress = archiveProgress;
         this.abortedIds = new ArrayList<>(abortedIds);
     }
 
     /** Returns the state before the first entry of a new exchange. The first epoch is 1. */
     public static ClusterState createGenesis(int generation, int rulesVersion) {
-        return new ClusterState(0, 0, 1, generation, rulesVersion, HandoffPhase.NONE, HandoffPlan.NONE, List.of());
+        return new ClusterState(
+                0,
+                0,
+                1,
+                generation,
+                rulesVersion,
+                HandoffPhase.NONE,
+                HandoffPlan.NONE,
+                ArchiveProgress.INITIAL,
+                List.of());
     }
 
     public ClusterState copy() {
-        return new ClusterState(position, timeMs, epoch, generation, rulesVersion, phase, plan, abortedIds);
+        return new ClusterState(
+                position, timeMs, epoch, generation, rulesVersion, phase, plan, archiveProgress, abortedIds);
     }
 
     /**
@@ -64,7 +77,13 @@ public final class ClusterState {
         timeMs = Math.max(timeMs, entry.getTimeMs());
         switch (entry.getKind()) {
             case BATCH -> {}
-            case EPOCH_END -> epoch++;
+            case EPOCH_END -> {
+                epoch++;
+                if (ArchiveProgress.isLogged(rulesVersion) && entry.getPayloadLength() > 0) {
+                    archiveProgress = ArchiveProgress.decode(
+                            entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+                }
+            }
             case ANNOUNCE -> {
                 plan = decodePlan(entry);
                 phase = HandoffPhase.ANNOUNCED;
@@ -76,6 +95,7 @@ public final class ClusterState {
             case COMMIT -> {
                 generation = plan.generation();
                 rulesVersion = plan.rulesVersion();
+                archiveProgress = ArchiveProgress.isLogged(rulesVersion) ? archiveProgress : ArchiveProgress.INITIAL;
                 phase = HandoffPhase.COMMITTED;
             }
             case ABORT -> {
@@ -153,6 +173,10 @@ public final class ClusterState {
     /** Returns the most recently announced handoff, or {@link HandoffPlan#NONE}. */
     public HandoffPlan getPlan() {
         return plan;
+    }
+
+    public ArchiveProgress getArchiveProgress() {
+        return archiveProgress;
     }
 
     public int getAbortedCount() {

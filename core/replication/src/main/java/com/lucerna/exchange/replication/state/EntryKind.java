@@ -4,7 +4,7 @@ package com.lucerna.exchange.replication.state;
 public enum EntryKind {
     /** The payload is a message list of engine inputs, possibly empty. */
     BATCH,
-    /** Ends the current epoch. No payload. */
+    /** Ends the current epoch. The payload is an {@link ArchiveProgress}, or empty. */
     EPOCH_END,
     /** The payload is a {@link HandoffPlan}. */
     ANNOUNCE,

@@ -10,8 +10,6 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.operator.handoff.ArchivePin;
-import com.lucerna.exchange.operator.handoff.CompleteArchives;
 import com.lucerna.exchange.replay.ReplaySource;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.nio.file.Path;
@@ -112,19 +110,6 @@ public final class ArchiveSource implements ReplaySource {
                 .map(ArchivedSnapshot::certificate)
                 .filter(certificate -> certificate.checkpoint().epoch() == epoch)
                 .findFirst();
-    }
-
-    @Override
-    public Optional<ArchivePin.Coverage> findArchiveCoverage() {
-        List<LogRange> ranges = log.listRanges();
-        return ranges.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new ArchivePin.Coverage(
-                        new CompleteArchives(
-                                ranges.getFirst().firstPosition(),
-                                ranges.getLast().firstPosition(),
-                                0),
-                        ranges.getLast().lastPosition() + 1));
     }
 
     @Override

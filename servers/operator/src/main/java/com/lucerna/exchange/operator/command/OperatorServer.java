@@ -14,7 +14,8 @@ import com.lucerna.exchange.operator.CheckpointResources;
 import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
-import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
+import com.lucerna.exchange.operator.legacy.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorKeys;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
@@ -37,6 +38,7 @@ import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.HistoryBinding;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.EnumMap;
@@ -51,6 +53,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.SystemEpochClock;
 import org.agrona.concurrent.SystemNanoClock;
+import org.slf4j.LoggerFactory;
 
 /** Runs an {@link OperatorNode} on threads, sockets and disks. It has no orderly stop: every start is a recovery. */
 final class OperatorServer {
@@ -158,14 +161,23 @@ final class OperatorServer {
     }
 
     private void expectArchives(Deployment deployment, String name) {
-        var expectation = new ArchiveExpectation(
-                node.getArchivePin(),
-                deployment.getDataDirectory(name),
-                () -> !deployment.listArchiveIds().isEmpty());
-        expectation.updatePin();
+        ArchivePin pin = node.getArchivePin();
+        var file = new WatermarkFile(deployment.getDataDirectory(name));
+        pin.restoreWatermark(file.loadWatermark());
+        Runnable updatePin = () -> {
+            try {
+                if (!deployment.listArchiveIds().isEmpty()) {
+                    pin.enablePin();
+                }
+                file.saveWatermark(pin.getUnloggedWatermark());
+            } catch (UncheckedIOException e) {
+                LoggerFactory.getLogger(OperatorServer.class).warn("cannot update the archive pin: {}", e.toString());
+            }
+        };
+        updatePin.run();
         var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().name("archive-expectation").daemon().factory())
-                .scheduleWithFixedDelay(expectation::updatePin, 1, 1, TimeUnit.SECONDS);
+                        Thread.ofPlatform().name("archive-pin").daemon().factory())
+                .scheduleWithFixedDelay(updatePin, 1, 1, TimeUnit.SECONDS);
     }
 
     private AgentLoop getLoop(AgentRole role) {

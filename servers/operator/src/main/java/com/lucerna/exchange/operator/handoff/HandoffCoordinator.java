@@ -10,6 +10,7 @@ import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.replication.state.ArchiveProgress;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.HandoffPhase;
@@ -150,7 +151,10 @@ public final class HandoffCoordinator implements EpochEnder {
     @Override
     public boolean isEpochEndRequested() {
         long epoch = appender.getProjectedState().getEpoch();
-        return epoch == requestedEpoch || epoch == postponedEpoch || wasPostponedByEarlierLeader();
+        return epoch == requestedEpoch
+                || epoch == postponedEpoch
+                || wasPostponedByEarlierLeader()
+                || standbys.getArchivePin().isLoggingDue(appender.getProjectedState());
     }
 
     private boolean wasPostponedByEarlierLeader() {
@@ -200,7 +204,20 @@ public final class HandoffCoordinator implements EpochEnder {
                 return false;
             }
         }
-        return appender.appendEntry(EntryKind.EPOCH_END, timeMs, buffer, 0, LogEntry.HEADER_BYTES);
+        return appendEpochEnd(timeMs);
+    }
+
+    /** A full log reserves space for epoch ends, so it always accepts the progress of the archives. */
+    private boolean appendEpochEnd(long timeMs) {
+        ClusterState state = appender.getProjectedState();
+        ArchivePin archivePin = standbys.getArchivePin();
+        archivePin.recordEpochEnd(state.getPosition() + 1, timeMs);
+        byte[] payload = ArchiveProgress.isLogged(state.getRulesVersion())
+                ? archivePin.getProgress().encode()
+                : new byte[0];
+        var entry = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + payload.length]);
+        entry.putBytes(LogEntry.HEADER_BYTES, payload);
+        return appender.appendEntry(EntryKind.EPOCH_END, timeMs, entry, 0, entry.capacity());
     }
 
     private boolean isLastEpoch() {

@@ -11,6 +11,7 @@ import com.lucerna.exchange.operator.sequencer.OrderPort;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -18,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.link.OperatorLink;
 import com.lucerna.exchange.replication.link.SourceRotation;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.transport.Link;
@@ -404,18 +406,9 @@ public final class LogImporter implements OperatorLink.Handler {
     private void applyArchiveStatus(SourceStatusDecoder status) {
         if (status.actingVersion() < FIRST_ARCHIVE_SCHEMA_VERSION) {
             // The first release serves no archive.
-            archivePin.acceptFirstArchive();
+            archivePin.mergeWatermark(ArchiveWatermark.INITIAL.discardHistory(ArchiveMode.NONE, 0, 0));
         }
-        archivePin.recordPeerStatus(new ArchivePin.Status(
-                new ArchivePin.Coverage(
-                        status.archiveMode(),
-                        new CompleteArchives(
-                                status.archiveFirstPosition(),
-                                status.archiveContinuousPosition(),
-                                status.archiveIdMask()),
-                        status.archiveCoveredPosition()),
-                status.archivedPosition(),
-                status.archivedTimeMs()));
+        archivePin.mergeWatermark(WatermarkFields.decodeWatermark(status));
     }
 
     @Override

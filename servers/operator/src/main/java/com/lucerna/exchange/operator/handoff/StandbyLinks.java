@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -13,6 +14,8 @@ import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
 import com.lucerna.exchange.replication.link.FrameListener;
 import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.state.ArchiveSlot;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.HandoffPlan;
 import com.lucerna.exchange.transport.Link;
@@ -63,7 +66,10 @@ public final class StandbyLinks extends FrameListener {
     private final LogClock logClock;
     private final NanoClock clock;
     private final long timeoutNs;
-    private final int sourceGeneration;
+
+    /** The source cluster's generation if its release passes on no watermark, or 0. */
+    private final int legacySourceGeneration;
+
     private final List<Standby> standbys = new ArrayList<>();
     private final FrameWriter writer = new FrameWriter();
     private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder();
@@ -90,7 +96,10 @@ public final class StandbyLinks extends FrameListener {
         this.gateways = gateways;
         this.logClock = logClock;
         this.clock = clock;
-        sourceGeneration = spec.cluster().sourceGeneration();
+        legacySourceGeneration =
+                spec.sourceCluster() != null && spec.sourceCluster().rulesVersion() < RulesVersion.V4
+                        ? spec.cluster().sourceGeneration()
+                        : 0;
         timeoutNs = 3 * TimeUnit.MILLISECONDS.toNanos(spec.getLinkTimeoutMs());
     }
 
@@ -106,15 +115,13 @@ public final class StandbyLinks extends FrameListener {
                     replica.getBaseIndex(),
                     nowNs);
         }
+        archivePin.observeState(state);
         if (isRecovered && replica.isLoaded() && replica.getControlEntries().isActivated()) {
             archivePin.recordOperation();
         }
         archivePin.sampleState(
                 state.getEpoch(), state.getPosition(), state.getTimeMs(), executionProgress.getVerifiedIndex(), nowNs);
-        if (isRecovered) {
-            // An operator that has not heard its peers must not extend a declaration that has ended.
-            archivePin.recordBaseIndex(log.getBaseIndex());
-        }
+
         int workCount = 0;
         for (int i = 0; i < standbys.size(); i++) {
             Standby standby = standbys.get(i);
@@ -124,16 +131,7 @@ public final class StandbyLinks extends FrameListener {
             boolean isUrgent = standby.progress.isReady && standby.progress.announcementId != 0;
             if (nowNs - standby.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {
                 standby.lastStatusNs = nowNs;
-                ArchivePin.Status archives = archivePin.getStatus();
                 writer.begin(statusEncoder)
-                        .archiveMode(archives.coverage().mode())
-                        .archiveFirstPosition(archives.coverage().archives().firstPosition())
-                        .archiveContinuousPosition(
-                                archives.coverage().archives().continuousPosition())
-                        .archiveIdMask(archives.coverage().archives().idMask())
-                        .archiveCoveredPosition(archives.coverage().continuousPosition())
-                        .archivedPosition(archives.archivedPosition())
-                        .archivedTimeMs(archives.archivedTimeMs())
                         .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
                         .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
                         .clusterTimeMs(logClock.getClusterTimeMs())
@@ -141,6 +139,7 @@ public final class StandbyLinks extends FrameListener {
                         .reachedShardCount(gateways.getStableCount())
                         .noticeTerm(noticeTerm)
                         .noticeIndex(noticeIndex);
+                WatermarkFields.encodeWatermark(archivePin.getWatermark(), statusEncoder);
                 writer.send(standby.link, statusEncoder);
             }
             standby.link.flush();
@@ -242,19 +241,26 @@ public final class StandbyLinks extends FrameListener {
 
     private void applyArchiveReport(int archiveId, ArchiveReportDecoder report) {
         if (report.firstPosition() > 0) {
-            archivePin.recordReport(new ArchivePin.Report(
+            // An archive without a hole that is older than a source cluster without a watermark defines the start of
+            // the history.
+            boolean isOldest = report.firstGeneration() > 0
+                    && report.firstGeneration() < legacySourceGeneration
+                    && report.continuousPosition() == report.firstPosition();
+            archivePin.recordReport(new ArchiveSlot(
                     archiveId,
+                    isOldest ? 1 : report.firstPosition(),
+                    isOldest ? 1 : report.continuousPosition(),
                     report.archivedPosition(),
-                    report.lastTimeMs(),
-                    report.firstPosition(),
-                    report.continuousPosition(),
-                    report.firstGeneration() > 0 && report.firstGeneration() < sourceGeneration));
-        } else {
-            ClusterState state = replica.getSubmittedState();
-            archivePin.recordUncheckedReport(
-                    Math.min(report.archivedPosition(), state.getPosition()),
-                    state.getTimeMs(),
-                    replica.isLoaded() && !replica.getControlEntries().isActivated());
+                    report.lastTimeMs()));
+            return;
+        }
+        // Release 4cf8e2c does not report what it lacks. A standby prunes for it, because the source cluster does too.
+        ClusterState state = replica.getSubmittedState();
+        long position = Math.min(report.archivedPosition(), state.getPosition());
+        archivePin.recordReport(new ArchiveSlot(
+                archiveId, ArchiveWatermark.ANY_START, ArchiveWatermark.ANY_START, position, state.getTimeMs()));
+        if (position > 0 && replica.isLoaded() && !replica.getControlEntries().isActivated()) {
+            archivePin.mergeWatermark(archivePin.getWatermark().advanceTo(position, state.getTimeMs()));
         }
     }
 

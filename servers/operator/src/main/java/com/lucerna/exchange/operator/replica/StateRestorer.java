@@ -14,7 +14,7 @@ import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class StateRestorer {
     private static final long BACKFILL_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final OperatorSpec spec;
-    private final LongPredicate isPositionUnarchived;
+    private final Predicate<ClusterState> isSnapshotUnarchived;
     private final PeerLogs peerLogs;
     private final RaftNode raft;
     private final RaftLog log;
@@ -75,8 +75,8 @@ public final class StateRestorer {
             SnapshotService snapshots,
             Supplier<Engine> genesisFactory,
             UnaryOperator<Engine> engineDecorator,
-            LongPredicate isPositionUnarchived) {
-        this.isPositionUnarchived = isPositionUnarchived;
+            Predicate<ClusterState> isSnapshotUnarchived) {
+        this.isSnapshotUnarchived = isSnapshotUnarchived;
         this.spec = spec;
         peerLogs = new PeerLogs(spec);
         this.raft = raft;
@@ -191,7 +191,7 @@ public final class StateRestorer {
 
     /** The source cluster keeps what a standby has imported. */
     private boolean isNeededByArchive(ClusterState state) {
-        return state.getGeneration() >= spec.getGeneration() && isPositionUnarchived.test(state.getPosition());
+        return state.getGeneration() >= spec.getGeneration() && isSnapshotUnarchived.test(state);
     }
 
     public PeerLogs getPeerLogs() {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.lucerna.exchange.protocol.sbe.ArchiveMode;
+import com.lucerna.exchange.replication.state.ArchiveSlot;
+import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Three operators with their real pins and two archives, under restarts, emptied disks, cut links, empty mount points,
  * declarations and handoffs. A position is also its log index and its log time. An operator hears its running peers at its
- * start, because archives report only to operators that have recovered. Any operator prunes, so leadership has no part.
+ * start, because archives report only to operators that have recovered. The first running operator leads.
  */
 final class ArchivePinModel {
     private static final int EPOCH_LENGTH = 10;
@@ -24,7 +27,7 @@ final class ArchivePinModel {
         @Nullable
         ArchivePin pin;
 
-        ArchivePin.@Nullable Coverage savedCoverage;
+        boolean hasDisk;
         boolean isCutFromArchives;
         int basePosition;
         int retiredPosition;
@@ -37,9 +40,6 @@ final class ArchivePinModel {
         @Nullable
         BitSet mountPoint;
 
-        /** What it has held while it counted. The loss of such entries is damage, after which it may count as before. */
-        final BitSet formerEntries = new BitSet();
-
         final int id;
         boolean isRunning = true;
 
@@ -51,18 +51,13 @@ final class ArchivePinModel {
             return mountPoint == null ? volume : mountPoint;
         }
 
-        boolean hasHole() {
-            return volume.nextClearBit(1) < volume.length();
-        }
-
         int getLastPosition() {
             return Math.max(0, getEntries().length() - 1);
         }
 
-        ArchivePin.Report createReport() {
+        ArchiveSlot createReport() {
             int last = getLastPosition();
-            return new ArchivePin.Report(
-                    id, last, last, getEntries().nextSetBit(0), getEntries().previousClearBit(last) + 1, false);
+            return new ArchiveSlot(id, getEntries().nextSetBit(0), getEntries().previousClearBit(last) + 1, last, last);
         }
     }
 
@@ -72,11 +67,12 @@ final class ArchivePinModel {
     private final boolean findsOldestEntry;
     private final List<Archive> archives = List.of(new Archive(0), new Archive(1));
 
-    /** The entries that have been in an archive which starts early enough, and lacks only entries that are given up or that it once held, unless each has a hole. */
+    /** The entries that have been in an archive which starts early enough. */
     private final BitSet countedEntries = new BitSet();
 
     private List<Operator> operators = createOperators();
     private final List<Operator> retiredOperators = new ArrayList<>();
+    private ClusterState loggedState = ArchivePinTest.logProgress(new ArchivePin());
     private int lastPosition = 1;
     private long nowNs;
 
@@ -105,7 +101,7 @@ final class ArchivePinModel {
         Archive archive = archives.get(random.nextInt(archives.size()));
         int choice = random.nextInt(200);
         if (choice < 40) {
-            lastPosition += 1 + random.nextInt(4);
+            appendEntries(1 + random.nextInt(4));
         } else if (choice < 70) {
             copyEntries(archive);
         } else if (choice < 105) {
@@ -118,6 +114,24 @@ final class ArchivePinModel {
             startOperator(operator);
         } else {
             injectFault(operator, archive);
+        }
+    }
+
+    private void appendEntries(int entryCount) {
+        if (!hasMajority()) {
+            return;
+        }
+        int previousCheckpointPosition = getCheckpointPosition();
+        lastPosition += entryCount;
+        ArchivePin leader = operators.stream()
+                .map(each -> each.pin)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+        if (getCheckpointPosition() > previousCheckpointPosition || leader.isLoggingDue(loggedState)) {
+            declaredPosition = isLost(leader) ? Math.max(declaredPosition, getCheckpointPosition()) : declaredPosition;
+            leader.recordEpochEnd(getCheckpointPosition(), getCheckpointPosition());
+            loggedState = ArchivePinTest.logProgress(leader);
         }
     }
 
@@ -149,14 +163,14 @@ final class ArchivePinModel {
 
     /** A majority of disks is never lost, so the other operators have recovered since their own losses. */
     private void emptyDisk(Operator operator) {
-        if (operators.stream().allMatch(each -> each.savedCoverage != null)) {
+        if (operators.stream().allMatch(each -> each.hasDisk)) {
             if (allowsDeclarations) {
                 // A declaration that is lost with the only disk that has it must be repeated.
                 operators.forEach(this::startOperator);
                 operators.forEach(peer -> sendStatus(operator, peer));
             }
             operator.pin = null;
-            operator.savedCoverage = null;
+            operator.hasDisk = false;
             operator.basePosition = getCheckpointPosition();
         }
     }
@@ -179,17 +193,16 @@ final class ArchivePinModel {
 
     private void declareLost(Operator operator) {
         if (allowsDeclarations && operator.pin != null) {
-            sampleState(operator, operator.pin);
+            sampleState(operator.pin);
             operator.pin.declareArchivesLost();
-            operator.savedCoverage = operator.pin.getCoverage();
+            declaredPosition = lastPosition;
         }
     }
 
     private ArchivePin createPin(Operator operator) {
         var pin = new ArchivePin();
-        if (operator.savedCoverage != null) {
-            pin.setCoverage(operator.savedCoverage);
-        }
+        pin.observeState(loggedState);
+        operator.hasDisk = true;
         pin.enablePin();
         return pin;
     }
@@ -238,8 +251,8 @@ final class ArchivePinModel {
         if (pin == null || !archive.isRunning || operator.isCutFromArchives || !hasMajority()) {
             return;
         }
+        sampleState(pin);
         boolean wasLost = isLost(pin);
-        sampleState(operator, pin);
         pin.recordReport(archive.createReport());
         if (wasLost && !isLost(pin)) {
             allowedFirstPosition =
@@ -247,35 +260,27 @@ final class ArchivePinModel {
             declaredPosition = Math.max(declaredPosition, archive.getLastPosition());
         }
         recordCountedEntries(archive);
-        operator.savedCoverage = pin.getCoverage();
     }
 
     private void recordCountedEntries(Archive archive) {
-        ArchivePin.Report report = archive.createReport();
-        var entries = (BitSet) archive.getEntries().clone();
-        entries.or(archive.formerEntries);
-        if (report.firstPosition() <= allowedFirstPosition
-                && (entries.nextClearBit(declaredPosition + 1) > report.position()
-                        || archives.stream().allMatch(Archive::hasHole))) {
+        if (archive.createReport().firstPosition() <= allowedFirstPosition) {
             countedEntries.or(archive.getEntries());
-            archive.formerEntries.or(archive.getEntries());
         }
     }
 
     private static boolean isLost(ArchivePin pin) {
-        return pin.getCoverage().mode() == ArchiveMode.LOST;
+        return pin.getWatermark().mode() == ArchiveMode.LOST;
     }
 
     private void sendStatus(Operator sender, Operator receiver) {
         if (sender.pin != null && receiver.pin != null && !sender.equals(receiver)) {
-            receiver.pin.recordPeerStatus(sender.pin.getStatus());
-            receiver.savedCoverage = receiver.pin.getCoverage();
+            receiver.pin.mergeWatermark(sender.pin.getWatermark());
         }
     }
 
-    private void sampleState(Operator operator, ArchivePin pin) {
+    private void sampleState(ArchivePin pin) {
         pin.sampleState(lastPosition / EPOCH_LENGTH + 1, lastPosition, lastPosition, lastPosition, nowNs);
-        pin.recordBaseIndex(operator.basePosition);
+        pin.observeState(loggedState);
     }
 
     /** Prunes as far as a short log would, and checks what a snapshot at the latest checkpoint may replace. */
@@ -284,19 +289,14 @@ final class ArchivePinModel {
         if (pin == null || !hasMajority()) {
             return;
         }
-        sampleState(operator, pin);
+        sampleState(pin);
         int position = (int) Math.min(getCheckpointPosition(), pin.getPrunableIndex());
         operator.basePosition = Math.max(operator.basePosition, position);
-        pin.recordBaseIndex(operator.basePosition);
-        operator.savedCoverage = pin.getCoverage();
-        if (isLost(pin)) {
-            declaredPosition = Math.max(declaredPosition, position);
-            return;
-        }
+
         int droppablePosition = pin.isUnarchived(getCheckpointPosition()) ? position : getCheckpointPosition();
         int missingPosition = countedEntries.nextClearBit(declaredPosition + 1);
         if (missingPosition <= droppablePosition) {
-            fail("seed=%d: an operator with %s drops position=%d", seed, pin.getStatus(), missingPosition);
+            fail("seed=%d: an operator with %s drops position=%d", seed, pin.getWatermark(), missingPosition);
         }
     }
 
@@ -307,6 +307,12 @@ final class ArchivePinModel {
     void assertPrunesAfterRepair() {
         Archive complete = startOperatorsAndArchive();
         complete.volume.or(countedEntries);
+        // A declaration that was lost with the only process that knew it gave nothing up.
+        long releasedPosition = operators.stream()
+                .mapToLong(each -> each.pin.getWatermark().position())
+                .max()
+                .orElseThrow();
+        declaredPosition = (int) Math.min(declaredPosition, releasedPosition);
         complete.volume.set(Math.min(declaredPosition, findHeldPosition()) + 1, lastPosition + 1);
         assertPrunesBehind(complete);
     }
@@ -315,8 +321,9 @@ final class ArchivePinModel {
     void assertPrunesAfterDeclaration() {
         Archive archive = startOperatorsAndArchive();
         archive.volume.set(findHeldPosition() + 1, lastPosition + 1);
-        sampleState(operators.getFirst(), operators.getFirst().pin);
+        sampleState(operators.getFirst().pin);
         operators.getFirst().pin.declareArchivesLost();
+        declaredPosition = lastPosition;
         assertPrunesBehind(archive);
     }
 
@@ -351,7 +358,7 @@ final class ArchivePinModel {
         assertThat(basePositions)
                 .as(
                         "the logs of seed=%d with %s and %s",
-                        seed, operators.getFirst().pin.getStatus(), complete.createReport())
+                        seed, operators.getFirst().pin.getWatermark(), complete.createReport())
                 .allMatch(position -> position > repairPosition);
     }
 }

@@ -2,12 +2,21 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.legacy.WatermarkFile;
+import com.lucerna.exchange.replication.state.ArchiveSlot;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
+import com.lucerna.exchange.replication.state.ClusterChunk;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.OutputChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,37 +26,96 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchivePinTest {
     private static final long SECOND_NS = 1_000_000_000;
 
+    @TempDir
+    Path directory;
+
     private final ArchivePin pin = new ArchivePin();
 
-    static ArchivePin.Report createReport(long position, long firstPosition, long continuousPosition) {
-        return new ArchivePin.Report(0, position, 0, firstPosition, continuousPosition, false);
+    private static ArchiveSlot createReport(long position, long firstPosition, long continuousPosition) {
+        return new ArchiveSlot(0, firstPosition, continuousPosition, position, 0);
+    }
+
+    /** Returns the state in the snapshot after an epoch end that logs the progress of {@code leader}. */
+    static ClusterState logProgress(ArchivePin leader) {
+        byte[] payload = leader.getProgress().encode();
+        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + payload.length]);
+        LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, 1, 0);
+        buffer.putBytes(LogEntry.HEADER_BYTES, payload);
+        ClusterState state = ClusterState.createGenesis(1, RulesVersion.V5);
+        state.applyEntry(new LogEntry().wrap(buffer, 0, buffer.capacity()));
+        byte[] chunk = new ClusterChunk(state, new byte[OutputChain.HASH_BYTES]).encode();
+        return ClusterChunk.decode(new UnsafeBuffer(chunk), 0, chunk.length).copyState();
+    }
+
+    /** Returns {@link #pin}, and the pins of operators that know only its snapshot, its file or its status. */
+    private List<ArchivePin> listInformedPins() {
+        var restoredPin = new ArchivePin();
+        restoredPin.observeState(logProgress(pin));
+        new WatermarkFile(directory).saveWatermark(pin.getWatermark());
+        var legacyPin = new ArchivePin();
+        legacyPin.restoreWatermark(new WatermarkFile(directory).loadWatermark());
+        var peerPin = new ArchivePin();
+        peerPin.mergeWatermark(pin.getWatermark());
+        return List.of(pin, restoredPin, legacyPin, peerPin);
     }
 
     @Test
     void pinsNothingWithoutAnArchive() {
         pin.sampleState(2, 8, 0, 8, 0);
+
         assertThat(pin.isPinning(1)).isFalse();
         assertThat(pin.findAlarm(100 * SECOND_NS)).isEmpty();
-    }
-
-    @Test
-    void startsToPinWhenAnArchiveIsConfigured(@TempDir Path directory) {
-        var isConfigured = new AtomicBoolean();
-        var expectation = new ArchiveExpectation(pin, directory, isConfigured::get);
-        expectation.updatePin();
-        assertThat(pin.isPinning(1)).isFalse();
-        isConfigured.set(true);
-        expectation.updatePin();
+        pin.enablePin();
         assertThat(pin.isPinning(1)).isTrue();
     }
 
     @Test
-    void pinsAfterARestartForAnArchiveThatOnlyReported(@TempDir Path directory) {
+    void pinsAfterARestartForAnArchiveThatOnlyReported() {
         pin.recordReport(createReport(8, 1, 1));
-        new ArchiveExpectation(pin, directory, () -> false).updatePin();
-        var restartedPin = new ArchivePin();
-        new ArchiveExpectation(restartedPin, directory, () -> false).updatePin();
-        assertThat(restartedPin.isPinning(1)).isTrue();
+
+        assertThat(listInformedPins()).allMatch(each -> each.isPinning(1));
+    }
+
+    @Test
+    void snapshotTellsHowFarEachArchiveIs() {
+        List<ArchiveSlot> slots = List.of(new ArchiveSlot(0, 1, 1, 90, 900), new ArchiveSlot(70, 2, 30, 40, 400));
+        slots.forEach(pin::recordReport);
+        var restoredPin = new ArchivePin();
+
+        restoredPin.observeState(logProgress(pin));
+
+        assertThat(restoredPin.getProgress().slots()).isEqualTo(slots);
+        assertThat(restoredPin.getWatermark()).isEqualTo(pin.getWatermark());
+    }
+
+    @Test
+    void newArchiveAndDeclarationAreLoggedWithoutDelay() {
+        List<Runnable> changes = List.of(
+                () -> pin.recordReport(createReport(8, 1, 1)),
+                pin::declareArchivesLost,
+                () -> pin.recordReport(createReport(20, 15, 15)));
+        for (Runnable change : changes) {
+            ClusterState state = logProgress(pin);
+            assertThat(pin.isLoggingDue(state)).isFalse();
+            change.run();
+            assertThat(pin.isLoggingDue(state)).isTrue();
+        }
+    }
+
+    @Test
+    void releasedRulesStoreTheWatermarkOutsideTheLog() {
+        ClusterState state = ClusterState.createGenesis(1, RulesVersion.V4);
+        pin.sampleState(5, 50, 0, 50, 0);
+        List<Runnable> changes = List.of(
+                () -> pin.recordReport(createReport(8, 1, 1)),
+                () -> pin.recordReport(createReport(60, 1, 1)),
+                pin::declareArchivesLost);
+        for (Runnable change : changes) {
+            change.run();
+            pin.observeState(state);
+            assertThat(pin.isLoggingDue(state)).isFalse();
+            assertThat(pin.getUnloggedWatermark()).isEqualTo(pin.getWatermark());
+        }
     }
 
     @Test
@@ -57,6 +125,7 @@ class ArchivePinTest {
             pin.sampleState(1 + position / 10, position, 0, position, position * SECOND_NS);
             assertThat(pin.isPinning(1)).isTrue();
         }
+
         pin.recordReport(createReport(19_990, 1, 1));
         assertThat(pin.isPinning(1998)).isFalse();
         assertThat(pin.isPinning(1999))
@@ -68,161 +137,135 @@ class ArchivePinTest {
 
     @ParameterizedTest(name = "firstPosition={0} continuousPosition={1}")
     @CsvSource({"80, 80", "15, 15", "1, 80"})
-    void archiveThatLacksArchivedEntriesReleasesNothing(
-            long firstPosition, long continuousPosition, @TempDir Path directory) {
-        var expectation = new ArchiveExpectation(pin, directory, () -> true);
-        expectation.updatePin();
+    void archiveThatLacksArchivedEntriesReleasesNothing(long firstPosition, long continuousPosition) {
         pin.recordReport(createReport(20, 1, 1));
-        expectation.updatePin();
-        var restartedPin = new ArchivePin();
-        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
 
-        for (ArchivePin each : List.of(pin, restartedPin)) {
-            LongStream.rangeClosed(20, 100)
+        for (ArchivePin each : listInformedPins()) {
+            LongStream.rangeClosed(20, 99)
                     .forEach(position -> each.sampleState(position / 10, position, 0, position, position * SECOND_NS));
             each.recordReport(createReport(100, firstPosition, continuousPosition));
             assertThat(each.isPinning(2)).isTrue();
             assertThat(each.findAlarm(100 * SECOND_NS).orElseThrow()).contains("do not count");
+
+            each.declareArchivesLost();
+            each.recordReport(createReport(100, firstPosition, continuousPosition));
+            assertThat(each.isPinning(8)).isFalse();
+            assertThat(each.isUnarchived(101)).isTrue();
         }
-        pin.recordReport(createReport(100, 1, 1));
-        assertThat(pin.isPinning(8)).isFalse();
-        restartedPin.declareArchivesLost();
-        restartedPin.sampleState(9, 99, 0, 99, 101 * SECOND_NS);
-        restartedPin.recordReport(createReport(100, firstPosition, continuousPosition));
-        assertThat(restartedPin.isPinning(8)).isFalse();
+    }
+
+    /** Another archive has the entries before position 30, and this one copies them from it. */
+    @Test
+    void holeInReleasedEntriesDoesNotMatter() {
+        pin.recordReport(new ArchiveSlot(1, 1, 1, 60, 0));
+
+        for (ArchivePin each : listInformedPins()) {
+            each.sampleState(9, 90, 0, 90, 0);
+            each.recordReport(createReport(100, 1, 30));
+            assertThat(each.isPinning(8)).isFalse();
+        }
     }
 
     @Test
-    void holeInReleasedEntriesDoesNotMatterAfterARestart(@TempDir Path directory) {
-        var expectation = new ArchiveExpectation(pin, directory, () -> true);
-        expectation.updatePin();
-        pin.sampleState(5, 50, 0, 50, 0);
-        pin.recordReport(createReport(60, 1, 1));
-        expectation.updatePin();
-        var restartedPin = new ArchivePin();
-        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
-
-        restartedPin.sampleState(9, 90, 0, 90, 0);
-        restartedPin.recordReport(createReport(100, 1, 30));
-
-        assertThat(restartedPin.isPinning(8)).isFalse();
-    }
-
-    @Test
-    void declarationOutlivesARestartAndEndsWhenAnArchiveIsCurrent(@TempDir Path directory) {
-        var expectation = new ArchiveExpectation(pin, directory, () -> true);
-        expectation.updatePin();
+    void declarationOutlivesARestartAndEndsWhenAnArchiveIsCurrent() {
         pin.recordReport(createReport(20, 1, 1));
         pin.declareArchivesLost();
-        expectation.updatePin();
-        var restartedPin = new ArchivePin();
-        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
-        restartedPin.sampleState(2, 20, 0, 20, 0);
-        restartedPin.sampleState(9, 90, 0, 90, SECOND_NS);
-        restartedPin.recordBaseIndex(80);
 
-        // The archive returns at its old position, and then skips the pruned entries.
-        restartedPin.recordReport(createReport(20, 1, 1));
-        assertThat(restartedPin.getPrunableIndex()).isEqualTo(Long.MAX_VALUE);
-        assertThat(restartedPin.findAlarm(100 * SECOND_NS)).isEmpty();
-        restartedPin.recordReport(createReport(100, 1, 81));
-
-        assertThat(restartedPin.getPrunableIndex()).isEqualTo(90);
+        for (ArchivePin each : listInformedPins()) {
+            each.enablePin();
+            each.sampleState(2, 20, 0, 20, 0);
+            each.sampleState(9, 90, 0, 90, SECOND_NS);
+            each.recordEpochEnd(80, 0);
+            // The archive returns at its old position, and then skips the pruned entries.
+            each.recordReport(createReport(20, 1, 1));
+            each.recordEpochEnd(85, 0);
+            assertThat(each.isUnarchived(85)).isFalse();
+            assertThat(each.findAlarm(100 * SECOND_NS)).isEmpty();
+            each.recordReport(createReport(100, 1, 81));
+            assertThat(each.getPrunableIndex()).isEqualTo(90);
+        }
     }
 
-    @ParameterizedTest(name = "isRestarted={0}")
-    @ValueSource(booleans = {false, true})
-    void archiveThatReturnsFarBehindDoesNotDisplaceTheCurrentOne(boolean isRestarted, @TempDir Path directory) {
-        var expectation = new ArchiveExpectation(pin, directory, () -> true);
-        expectation.updatePin();
+    @Test
+    void declarationReachesAPeerAndSoDoesItsEnd() {
+        pin.recordReport(createReport(20, 1, 1));
+        var peer = new ArchivePin();
+        peer.mergeWatermark(pin.getWatermark());
+
+        peer.declareArchivesLost();
+        peer.mergeWatermark(pin.getWatermark());
+        pin.mergeWatermark(peer.getWatermark());
+        assertThat(List.of(pin, peer)).noneMatch(each -> each.getWatermark().awaitsArchive());
+
+        peer.recordReport(createReport(90, 80, 80));
+        peer.mergeWatermark(pin.getWatermark());
+        pin.mergeWatermark(peer.getWatermark());
+        assertThat(List.of(pin, peer)).allMatch(each -> each.isUnarchived(100) && !each.isUnarchived(90));
+    }
+
+    @ParameterizedTest(name = "position={0} continuousPosition={1}")
+    @CsvSource({"20, 1", "460, 446"})
+    void returningArchiveDoesNotDisplaceItsReplacement(long position, long continuousPosition) {
         pin.declareArchivesLost();
-        pin.sampleState(6, 60, 0, 60, 0);
-        pin.recordReport(createReport(60, 15, 15));
-        expectation.updatePin();
-        ArchivePin current = pin;
-        if (isRestarted) {
-            current = new ArchivePin();
-            new ArchiveExpectation(current, directory, () -> true).updatePin();
+        pin.recordReport(createReport(450, 189, 189));
+
+        for (ArchivePin each : listInformedPins()) {
+            each.recordReport(new ArchiveSlot(1, 1, continuousPosition, position, 0));
+            each.recordReport(createReport(500, 189, 189));
+            assertThat(each.isUnarchived(500)).isFalse();
         }
+    }
 
-        current.recordReport(createReport(20, 1, 1));
-        current.sampleState(9, 90, 0, 90, SECOND_NS);
-        current.recordReport(createReport(100, 15, 15));
+    @ParameterizedTest(name = "firstPosition={0} continuousPosition={1}")
+    @CsvSource({"80, 80", "1, 80"})
+    void operatorThatKnowsNothingRequiresTheWholeHistory(long firstPosition, long continuousPosition) {
+        pin.recordReport(createReport(20, 1, 1));
+        var emptyPeer = new ArchivePin();
 
-        assertThat(current.getPrunableIndex()).isEqualTo(90);
+        emptyPeer.recordReport(createReport(100, firstPosition, continuousPosition));
+        pin.mergeWatermark(emptyPeer.getWatermark());
+        assertThat(emptyPeer.isUnarchived(1)).isTrue();
+        assertThat(pin.isUnarchived(21)).isTrue();
+
+        emptyPeer.recordReport(createReport(100, 1, 1));
+        pin.mergeWatermark(emptyPeer.getWatermark());
+        assertThat(pin.isUnarchived(100)).isFalse();
     }
 
     @Test
-    void completeArchiveThatLagsSlightlyDisplacesAnIncompleteOne() {
-        pin.recordOperation();
-        pin.recordReport(createReport(60, 15, 15));
-        pin.recordReport(createReport(70, 15, 15));
-        pin.recordReport(createReport(65, 1, 1));
+    void firstArchiveOfAnExchangeMayStartAnywhere() {
+        pin.recordEpochEnd(70, 0);
 
-        pin.sampleState(9, 90, 0, 90, 0);
-        pin.recordReport(createReport(100, 15, 15));
-
-        assertThat(pin.getPrunableIndex()).isZero();
-    }
-
-    /** The operator of a new cluster has no file, although another archive holds position 1. */
-    @ParameterizedTest(name = "isReportFirst={0}")
-    @ValueSource(booleans = {false, true})
-    void newOperatorWaitsForTheCompleteArchive(boolean isReportFirst, @TempDir Path directory) {
-        new ArchiveExpectation(pin, directory, () -> true).updatePin();
-        pin.sampleState(2, 20, 0, 20, 0);
-        pin.sampleState(9, 90, 0, 90, SECOND_NS);
-
-        if (isReportFirst) {
-            pin.recordReport(createReport(100, 80, 80));
+        for (ArchivePin each : listInformedPins()) {
+            assertThat(each.isUnarchived(100)).isFalse();
+            each.enablePin();
+            assertThat(each.isUnarchived(100)).isTrue();
+            each.recordReport(createReport(100, 80, 80));
+            assertThat(each.isUnarchived(100)).isFalse();
         }
-        pin.recordPeerStatus(new ArchivePin.Status(new ArchivePin.Coverage(1, 15), 0, 0));
-        pin.recordReport(createReport(100, 80, 80));
-
-        assertThat(pin.isPinning(2)).as("the pin of a new operator").isTrue();
-        assertThat(pin.getPrunableIndex()).isZero();
-    }
-
-    /** Another archive holds position 1, but a source cluster of an earlier release sends no coverage. */
-    @Test
-    void newOperatorWaitsForTheCompleteArchiveAfterAnEarlierRelease(@TempDir Path directory) {
-        new ArchiveExpectation(pin, directory, () -> true).updatePin();
-        pin.sampleState(2, 20, 0, 20, 0);
-        pin.sampleState(9, 90, 0, 90, SECOND_NS);
-
-        pin.recordReport(createReport(100, 80, 80));
-
-        assertThat(pin.isPinning(2))
-                .as("the pin of a new operator without inherited coverage")
-                .isTrue();
     }
 
     @Test
-    void firstArchiveOfAnExchangeCountsAfterARestart(@TempDir Path directory) {
-        var expectation = new ArchiveExpectation(pin, directory, () -> false);
-        expectation.updatePin();
-        pin.recordOperation();
-        expectation.updatePin();
-        var unconfiguredPin = new ArchivePin();
-        new ArchiveExpectation(unconfiguredPin, directory, () -> false).updatePin();
-        var configuredPin = new ArchivePin();
-        new ArchiveExpectation(configuredPin, directory, () -> true).updatePin();
+    void archiveThatDoesNotReportItsStartCountsOnlyAfterADeclaration() {
+        pin.recordReport(createReport(30, ArchiveWatermark.ANY_START, ArchiveWatermark.ANY_START));
+        assertThat(pin.isUnarchived(1)).isTrue();
 
-        assertThat(unconfiguredPin.isUnarchived(100)).isFalse();
-        assertThat(configuredPin.isUnarchived(100)).isTrue();
-        configuredPin.recordReport(createReport(100, 80, 80));
-        assertThat(configuredPin.isUnarchived(100)).isFalse();
+        pin.declareArchivesLost();
+        pin.recordReport(createReport(35, ArchiveWatermark.ANY_START, ArchiveWatermark.ANY_START));
+        pin.recordReport(createReport(40, ArchiveWatermark.ANY_START, ArchiveWatermark.ANY_START));
+        assertThat(pin.isUnarchived(40)).isFalse();
+        assertThat(pin.isUnarchived(41)).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "1 x", "9999999999999999999 1 1 1"})
-    void markerWithoutACoverageRequiresTheWholeHistory(String text, @TempDir Path directory) throws IOException {
+    void invalidFileRequiresTheWholeHistory(String text) throws IOException {
         Files.writeString(directory.resolve("archive-expected"), text);
-        new ArchiveExpectation(pin, directory, () -> false).updatePin();
-        pin.recordOperation();
+        pin.restoreWatermark(new WatermarkFile(directory).loadWatermark());
+        pin.recordEpochEnd(70, 0);
 
         pin.recordReport(createReport(100, 80, 80));
-        assertThat(pin.isUnarchived(100)).isTrue();
+        assertThat(pin.isUnarchived(1)).isTrue();
         pin.recordReport(createReport(100, 1, 1));
         assertThat(pin.isUnarchived(100)).isFalse();
     }
@@ -230,30 +273,16 @@ class ArchivePinTest {
     /** The restored cluster continues at position 41, and the archive still has the lost entries up to 100. */
     @Test
     void positionOfAReplacedHistoryReleasesNoLaterEntry() {
-        pin.recordReport(new ArchivePin.Report(0, 100, 1_000, 1, 1, false));
+        pin.recordReport(new ArchiveSlot(0, 1, 1, 100, 1_000));
         pin.sampleState(4, 40, 400, 40, 0);
         pin.sampleState(7, 70, 2_000, 70, SECOND_NS);
-        pin.recordReport(new ArchivePin.Report(0, 100, 1_000, 1, 1, false));
+        pin.recordReport(new ArchiveSlot(0, 1, 1, 100, 1_000));
 
         assertThat(pin.getPrunableIndex()).isEqualTo(40);
         assertThat(pin.isUnarchived(70)).isTrue();
         assertThat(pin.findAlarm(100 * SECOND_NS).orElseThrow()).contains("position=70");
-        pin.recordReport(new ArchivePin.Report(0, 75, 2_100, 1, 1, false));
+        pin.recordReport(new ArchiveSlot(0, 1, 1, 75, 2_100));
         assertThat(pin.getPrunableIndex()).isEqualTo(70);
-    }
-
-    @Test
-    void savedCoverageTellsThatARestartedOperatorHoldsNothingUnarchived(@TempDir Path directory) {
-        var expectation = new ArchiveExpectation(pin, directory, () -> true);
-        expectation.updatePin();
-        pin.sampleState(5, 50, 0, 50, 0);
-        pin.recordReport(createReport(60, 1, 1));
-        expectation.updatePin();
-        var restartedPin = new ArchivePin();
-        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
-
-        assertThat(restartedPin.mayLackEntries(60)).isFalse();
-        assertThat(restartedPin.mayLackEntries(61)).isTrue();
     }
 
     @Test
@@ -271,6 +300,7 @@ class ArchivePinTest {
     void raisesAnAlarmOnlyWhileAnEntryAwaitsAnArchive() {
         pin.enablePin();
         pin.sampleState(2, 8, 0, 8, 0);
+
         assertThat(pin.findAlarm(14 * SECOND_NS)).isEmpty();
         assertThat(pin.findAlarm(16 * SECOND_NS).orElseThrow()).contains("position=8 after delayS=16");
         pin.recordReport(createReport(8, 1, 1));

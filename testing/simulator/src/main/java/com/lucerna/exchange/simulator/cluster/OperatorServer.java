@@ -10,12 +10,12 @@ import com.lucerna.exchange.operator.CheckpointResources;
 import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
-import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
+import com.lucerna.exchange.replication.state.ArchiveSlot;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
@@ -249,13 +249,12 @@ public final class OperatorServer extends Server {
         if (node != null) {
             OperatorReport report = node.createReport();
             node.getArchivePin()
-                    .recordReport(new ArchivePin.Report(
+                    .recordReport(new ArchiveSlot(
                             0,
+                            firstPosition,
+                            firstPosition,
                             report.verifiedPosition(),
-                            report.execution().timeMs(),
-                            firstPosition,
-                            firstPosition,
-                            false));
+                            report.execution().timeMs()));
         }
     }
 

@@ -1,0 +1,51 @@
+package com.lucerna.exchange.operator.legacy;
+
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.protocol.sbe.ArchiveMode;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Stores the {@link ArchiveWatermark} under rules whose log cannot, in the format of release b9a7f895. Not thread-safe. */
+public final class WatermarkFile {
+    private static final Pattern FORMAT =
+            Pattern.compile("(?:(NONE|LOST) )?([0-9]{1,18}|" + Long.MAX_VALUE + ") ([0-9]{1,18}) [0-9]+ -?[0-9]+");
+
+    private final Path file;
+    private ArchiveWatermark savedWatermark = ArchiveWatermark.INITIAL;
+
+    public WatermarkFile(Path dataDirectory) {
+        file = dataDirectory.resolve("archive-expected");
+    }
+
+    /** A damaged file requires the whole history, and so does the empty file of release 4cf8e2c. */
+    public ArchiveWatermark loadWatermark() {
+        if (Files.exists(file)) {
+            Matcher fields = FORMAT.matcher(TomlFiles.readText(file));
+            savedWatermark = fields.matches()
+                    ? new ArchiveWatermark(
+                            fields.group(1) == null ? ArchiveMode.EXPECTED : ArchiveMode.valueOf(fields.group(1)),
+                            Long.parseLong(fields.group(2)),
+                            Long.parseLong(fields.group(3)) - 1,
+                            0)
+                    : ArchiveWatermark.INITIAL.expectArchive();
+        }
+        return savedWatermark;
+    }
+
+    /** Blocks on the disk if {@code watermark} has changed. */
+    public void saveWatermark(ArchiveWatermark watermark) {
+        if (!watermark.equals(savedWatermark)) {
+            long nextPosition = watermark.position() + 1;
+            DurableFiles.replaceFile(
+                    file,
+                    (watermark.awaitsArchive() ? "" : watermark.mode() + " ") + watermark.startPosition() + " "
+                            + nextPosition + " " + Math.max(watermark.startPosition(), nextPosition) + " 0",
+                    DurableFiles.Access.PUBLIC);
+            savedWatermark = watermark;
+        }
+    }
+}
