@@ -40,6 +40,7 @@ final class Collusion implements AutoCloseable {
     private final Map<Integer, MarketParameters> parametersById = new TreeMap<>();
     private final Map<Integer, Long> indexTicks = new TreeMap<>();
     private final List<EncodedMessage> pendingFrames = new ArrayList<>();
+    private long graceEndTimeMs;
 
     /** A long step of time is an outage. Unless {@code actsDuringGrace}, the search waits until sampling resumes. */
     Collusion(long seed, int rulesVersion, boolean actsDuringGrace) {
@@ -177,7 +178,7 @@ final class Collusion implements AutoCloseable {
 
     /** Checks that the part of the fund that cannot be withdrawn covers every negative equity, once no work is pending. */
     void checkDeficits() {
-        driver.drainPendingWork();
+        finishRiskScan();
         assertThat(streamAccountIds()
                         .mapToLong(id -> Math.max(0, -driver.queryAccount(id).equity()))
                         .sum())
@@ -268,8 +269,19 @@ final class Collusion implements AutoCloseable {
                 marketId, draws.pickOne(-1, 1) * draws.pickOne(0L, 150_000L, 3_000_000L, 50_000_000L));
     }
 
-    private void relistMarket(int marketId) {
+    /** A mark that was frozen before an outage pauses the scan until the end of the grace period. */
+    private void finishRiskScan() {
+        if (driver.getTimeMs() < graceEndTimeMs
+                && MARKET_IDS.stream()
+                        .map(marketId -> driver.queryMarket(marketId).mode())
+                        .anyMatch(mode -> mode == MarketMode.HALTED || mode == MarketMode.CANCEL_ONLY)) {
+            driver.advanceTimeWithoutOutage(graceEndTimeMs - driver.getTimeMs());
+        }
         driver.drainPendingWork();
+    }
+
+    private void relistMarket(int marketId) {
+        finishRiskScan();
         driver.administerExchange(Commands.encodeMarketMode(marketId, MarketMode.OPEN));
         reportPrices();
     }
@@ -348,6 +360,7 @@ final class Collusion implements AutoCloseable {
             driver.drainPendingWork();
             int durationMs = draws.pickOne(1000, 1000, 1000, 28_800_000);
             driver.advanceTime(durationMs);
+            graceEndTimeMs = durationMs > 1000 ? driver.getTimeMs() + 30_000 : graceEndTimeMs;
             if (durationMs > 1000 && !actsDuringGrace) {
                 driver.advanceTimeWithoutOutage(30_000);
             }

@@ -20,6 +20,7 @@ final class FundingLimitTest extends ScenarioSupport {
         long cash = getCash(A);
 
         driver.advanceTime(3_600_000);
+        reportPrice(2, 100);
 
         assertThat(cash - getCash(A)).isEqualTo(convertToCash(0.00125));
     }
@@ -46,6 +47,7 @@ final class FundingLimitTest extends ScenarioSupport {
                                 .toArray(EncodedMessage[]::new)))
                 .hasMessageContainingAll("LIMIT_EXCEEDED", "value=5");
         driver.advanceTime(3_600_000);
+        reportPrice(2, 100);
         driver.drainPendingWork();
         driver.executeInputs();
 

@@ -93,6 +93,7 @@ final class RiskScenarioTest extends ScenarioSupport {
         reportPrice(1, 100.01);
         driver.takeOutputs();
         driver.advanceTime(3_599_000);
+        reportPrice(1, 100.01);
 
         assertThat(driver.queryMarket(1).fundingRatePpb()).isEqualTo(12_500);
         assertThat(takeMessages(BalanceEventDecoder.class))

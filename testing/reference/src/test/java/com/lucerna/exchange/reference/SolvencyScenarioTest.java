@@ -162,7 +162,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         createAmpleTraders(B);
         executeTrade(2, A, B, 100, 100);
         assertThat(driver.queryAccount(A).withdrawable()).isEqualTo(convertToCash(11_000));
-        driver.advanceTime(5001);
+        driver.advanceTimeWithoutOutage(5001);
         assertThat(withdrawCash(A, 2000.01)).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
         assertThat(withdrawCash(A, 1000)).isEqualTo(ResultCode.OK);
         placeOrder(B, Side.SELL, 100, 100, order -> order.marketId = 2);

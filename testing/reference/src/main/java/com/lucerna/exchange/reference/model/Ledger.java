@@ -49,6 +49,7 @@ final class Ledger {
         require(
                 account.getNonzeroPositions().stream().noneMatch(position -> position.market.mode == MarketMode.HALTED),
                 ResultCode.MARKET_MODE);
+        require(!state.hasOutdatedPosition(account), ResultCode.NO_MARK_PRICE);
         require(
                 amount
                         <= Math.min(

@@ -50,7 +50,9 @@ final class RiskScan {
     }
 
     boolean hasPendingWork() {
-        return phase != Phase.IDLE || state.isScanRequested;
+        return (phase != Phase.IDLE || state.isScanRequested)
+                && state.markets.values().stream()
+                        .noneMatch(market -> state.isOutdated(market) && state.computeOpenInterestLots(market) > 0);
     }
 
     void runSlice() {

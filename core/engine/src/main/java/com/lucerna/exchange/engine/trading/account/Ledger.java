@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
@@ -163,6 +164,9 @@ public final class Ledger {
             if (state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)) {
                 return ResultCode.MARKET_MODE;
             }
+        }
+        if (OutagePrices.hasOutdatedPosition(state, account)) {
+            return ResultCode.NO_MARK_PRICE;
         }
         margin.evaluateAccount(account);
         long vaultCash =

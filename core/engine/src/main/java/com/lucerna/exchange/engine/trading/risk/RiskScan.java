@@ -15,6 +15,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OutageGrace;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
@@ -75,15 +76,26 @@ public final class RiskScan {
         prefetcher = new ScanPrefetcher(state, margin);
     }
 
+    /**
+     * The whole scan pauses while any position has an outdated mark: all accounts share the fund, the haircut and the
+     * deleveraging queues, so the outcome for one depends on the equity of the others.
+     */
     public boolean hasWork() {
+        return isInProgressOrRequested() && !OutagePrices.hasOutdatedOpenInterest(state);
+    }
+
+    private boolean isInProgressOrRequested() {
         return GlobalRecord.SCAN_PHASE.get(global) != IDLE || GlobalRecord.IS_SCAN_REQUESTED.get(global) != 0;
     }
 
     public void runSlice() {
+        if (!hasWork()) {
+            return;
+        }
         budget = hold.isActive() || !state.getRules().hasRoutineScanSlices()
                 ? URGENT_SLICE_BUDGET
                 : ROUTINE_SLICE_BUDGET;
-        while (budget > 0 && hasWork()) {
+        while (budget > 0 && isInProgressOrRequested()) {
             int phase = GlobalRecord.SCAN_PHASE.get(global);
             int accountId = GlobalRecord.SCAN_CURSOR.get(global);
             if (phase == IDLE || accountId > accounts.getMaxAccountId()) {

@@ -1,0 +1,139 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A has 2,000, a long of 100 in market 1 against B, and a short of 100 in market 2 against C. An index times out after 10 s. */
+final class OutagePriceScenarioTest extends ScenarioSupport {
+    private static final long GRACE_MS = 30_000;
+
+    @BeforeEach
+    void openHedgedPositions() {
+        var otherParameters = new MarketParameters(2);
+        otherParameters.indexTimeoutMs = 10_000;
+        parameters.indexTimeoutMs = 10_000;
+        driver.administerExchange(parameters.encodeCommand(), otherParameters.encodeCommand());
+        reportPrice(2, 100);
+        createTrader(A, 2_000);
+        createAmpleTraders(B, C);
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, A, 100, 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6000, 0", "12000, 0", "6000, 50000", "12000, 50000"})
+    void firstReportMovesNoMoneyOfAHedgedAccount(long outageMs, int fundCash) {
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(fundCash));
+        driver.takeOutputs();
+        driver.advanceTime(outageMs);
+        reportPrice(1, 70);
+        driver.advanceTimeWithoutOutage(2_000);
+        reportPrice(2, 70);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+        assertThat(takeMessages(BalanceEventDecoder.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {6_000, 12_000})
+    void firstSourceToReturnDoesNotDecideAlone(long outageMs) {
+        reportPrice(B, 1, 100);
+        reportPrice(C, 1, 100);
+        driver.advanceTime(outageMs);
+        reportPrice(2, 70);
+        reportPrice(ORACLE, 1, 20);
+        reportPrice(B, 1, 70);
+        driver.drainPendingWork();
+        reportPrice(C, 1, 70);
+        driver.drainPendingWork();
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+
+        reportPrice(B, 1, 20);
+        driver.drainPendingWork();
+        assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(1);
+    }
+
+    @Test
+    void medianOfOldAndNewReportsLiquidatesNobody() {
+        reportPrice(B, 2, 100);
+        reportPrice(C, 2, 100);
+        driver.advanceTime(6_000);
+        reportPrice(1, 70);
+        reportPrice(2, 70);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryMarket(2).markPriceTicks()).isEqualTo(convertToTicks(100));
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+    }
+
+    @Test
+    void sourceThatWasStaleBeforeTheOutageDelaysNoLiquidation() {
+        reportPrice(B, 1, 100);
+        driver.advanceTimeWithoutOutage(11_000);
+        reportPrice(1, 100);
+        driver.advanceTime(12_000);
+        reportPrice(1, 70);
+        reportPrice(2, 100);
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OPEN", "HALTED"})
+    void marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod(MarketMode mode) {
+        driver.administerExchange(Commands.encodeMarketMode(2, mode));
+        driver.advanceTime(12_000);
+        driver.advanceTimeWithoutOutage(GRACE_MS - 1);
+        reportPrice(1, 70);
+        assertThat(driver.drainPendingWork()).isZero();
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+
+        driver.advanceTime(1);
+        assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(1);
+    }
+
+    @Test
+    void settlementBeforeTheOtherMarketsPriceCausesNoHaircut() {
+        driver.advanceTime(12_000);
+        driver.takeOutputs();
+        driver.administerExchange(Commands.encodeSettleMarket(1, convertToTicks(70)));
+        driver.drainPendingWork();
+        reportPrice(2, 70);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryMarket(1).mode()).isEqualTo(MarketMode.DELISTED);
+        assertThat(takeMessages(BalanceEventDecoder.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {6_000, 12_000})
+    void withdrawalWaitsForThePricesOfTheAccountsOwnPositions(long outageMs) {
+        driver.depositCash(A, convertToCash(20_000));
+        driver.advanceTime(outageMs);
+        reportPrice(1, 100);
+        assertThat(withdrawCash(A)).isEqualTo(ResultCode.NO_MARK_PRICE);
+        assertThat(driver.queryAccount(A).withdrawable()).isZero();
+        assertThat(withdrawCash(B)).isEqualTo(ResultCode.OK);
+
+        reportPrice(2, 100);
+        assertThat(withdrawCash(A)).isEqualTo(ResultCode.OK);
+    }
+
+    private ResultCode withdrawCash(int accountId) {
+        return driver.sendCommand(accountId, Commands.encodeWithdraw(convertToCash(1)))
+                .code();
+    }
+}
