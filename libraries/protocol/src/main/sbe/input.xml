@@ -62,7 +62,11 @@
   <sbe:message name="ShardLostInput" id="105">
     <field name="shardId" id="1" type="uint16"/>
   </sbe:message>
-  <!-- Logged by the leader as the first input of a batch, while the operators' clocks differ from log time. The true
+  <!-- Logged by the leader as the first input of each batch: the time on which durations run. -->
+  <sbe:message name="SteadyTimeInput" id="119" sinceVersion="4">
+    <field name="steadyTimeMs" id="1" type="int64"/>
+  </sbe:message>
+  <!-- Logged by the leader as the next input of a batch, while the operators' clocks differ from log time. The true
        time lies between these two offsets from the batch's log time. -->
   <sbe:message name="ClockInput" id="106" sinceVersion="2">
     <field name="earliestOffsetMs" id="1" type="int64"/>

@@ -68,6 +68,9 @@ public interface Engine extends AutoCloseable {
     /** Returns the log time of the last batch, or 0 before the first. */
     long getTimeMs();
 
+    /** Copies the other times of the last batch to {@code times}. */
+    void readTimes(EngineTimes times);
+
     /** Returns the number of the last credited deposit, or 0 before the first. */
     long getDepositCursor();
 

@@ -9,7 +9,11 @@ public record Rules(int version) {
     }
 
     public boolean undoesClockSteps() {
-        return version >= RulesVersion.V4;
+        return version == RulesVersion.V4;
+    }
+
+    public boolean logsSteadyTime() {
+        return version >= RulesVersion.V5;
     }
 
     public boolean detectsServiceOutages() {

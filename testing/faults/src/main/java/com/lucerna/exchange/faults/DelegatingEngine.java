@@ -1,6 +1,7 @@
 package com.lucerna.exchange.faults;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.EngineTimes;
 import com.lucerna.exchange.engine.EpochSchedule;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.Genesis;
@@ -50,6 +51,11 @@ public abstract class DelegatingEngine implements Engine {
     @Override
     public long getNextDeadlineMs() {
         return delegate.getNextDeadlineMs();
+    }
+
+    @Override
+    public void readTimes(EngineTimes times) {
+        delegate.readTimes(times);
     }
 
     @Override

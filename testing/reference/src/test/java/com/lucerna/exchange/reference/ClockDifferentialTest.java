@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -20,6 +21,8 @@ import com.lucerna.exchange.reference.driver.Output;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,16 +30,21 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Compares the reference engine, the production engine and a restored twin while the clocks step every few batches. The
  * commands all meet in one small book, so that a cache which outlives a step decides a result.
  */
+@ParameterizedClass
+@ValueSource(ints = {RulesVersion.V4, RulesVersion.V5})
 final class ClockDifferentialTest {
     private static final List<Integer> ACCOUNT_IDS = List.of(2, 3, 4, 5);
     private static final int MARK_TICKS = 10_000;
     private static final int BATCH_COUNT = 600;
 
+    @Parameter
+    int rulesVersion;
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void enginesAgreeUnderFrequentClockSteps(int seed) {
         var draws = new Draws(seed);
-        try (var driver = new ExchangeDriver(new StreamAuditor(new ComparingExecutor(3 + seed)))) {
+        try (var driver = createDriver(seed)) {
             driver.createTraders(ACCOUNT_IDS, ScenarioSupport.convertToCash(ScenarioSupport.AMPLE_CASH));
             driver.administerExchange(new MarketParameters(1).encodeCommand());
             driver.sendCommand(ACCOUNT_IDS.getFirst(), Commands.encodePriceReport(Map.of(1, (long) MARK_TICKS)));
@@ -58,7 +66,7 @@ final class ClockDifferentialTest {
     @ValueSource(ints = {1, 2, 3, 4})
     void enginesAgreeOnWithheldOrdersWhilePricesMove(int seed) {
         var draws = new Draws(seed);
-        try (var driver = new ExchangeDriver(new StreamAuditor(new ComparingExecutor(3 + seed)))) {
+        try (var driver = createDriver(seed)) {
             driver.createTraders(ACCOUNT_IDS, ScenarioSupport.convertToCash(10));
             for (int marketId = 1; marketId <= 2; marketId++) {
                 var market = new MarketParameters(marketId);
@@ -110,12 +118,21 @@ final class ClockDifferentialTest {
         }
     }
 
+    private ExchangeDriver createDriver(int seed) {
+        var executor = new StreamAuditor(new ComparingExecutor(3 + seed));
+        executor.setRulesVersion(rulesVersion);
+        return new ExchangeDriver(executor);
+    }
+
     /** Sets the time of the next batch, and returns the step that is in progress then. */
-    private static long advanceClocks(ExchangeDriver driver, Draws draws, long previousStepMs, int maxStepMs) {
+    private long advanceClocks(ExchangeDriver driver, Draws draws, long previousStepMs, int maxStepMs) {
         long stepMs = previousStepMs;
         if (draws.drawChance(0.25)) {
             boolean isConfirmed = stepMs > 0 && draws.drawChance(0.2);
             driver.setTimeMs(driver.getTimeMs() + (isConfirmed ? stepMs : 0));
+            if (rulesVersion >= RulesVersion.V5) {
+                driver.shiftSteadyTime(isConfirmed ? -stepMs : 0);
+            }
             stepMs = draws.pickOne(0, 0, 0, 0, 3_000, maxStepMs, maxStepMs, -maxStepMs / 2);
             driver.setClockOffsets(
                     Math.min(0, stepMs), draws.drawChance(0.2) ? Math.min(0, stepMs) : Math.max(0, stepMs));

@@ -2,7 +2,6 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -18,6 +17,7 @@ import com.lucerna.exchange.reference.driver.Output;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ClockScenarioTest extends ScenarioSupport {
@@ -53,11 +53,13 @@ final class ClockScenarioTest extends ScenarioSupport {
         assertThat(driver.queryAccount(A).withdrawable()).isEqualTo(convertToCash(600));
 
         driver.setClockOffsets(0, 54_000);
+        driver.shiftSteadyTime(54_000);
         driver.executeInputs();
         assertThat(driver.queryAccount(A).withdrawable()).isZero();
         reportPrice(1, 86);
         driver.advanceTimeWithoutOutage(5_000);
         driver.setClockOffsets(0, 0);
+        driver.shiftSteadyTime(-54_000);
         driver.advanceTime(54_000);
         driver.advanceTimeWithoutOutage(24_999);
         assertThat(getPositionLots(A)).isEqualTo(100);
@@ -103,6 +105,7 @@ final class ClockScenarioTest extends ScenarioSupport {
 
         for (int elapsedMs = 500; elapsedMs <= 3_000; elapsedMs += 500) {
             leadMs -= 250;
+            driver.shiftSteadyTime(250);
             driver.setClockOffsets(-leadMs, -leadMs);
             driver.advanceTime(250);
             assertThat(describeBook())
@@ -119,21 +122,22 @@ final class ClockScenarioTest extends ScenarioSupport {
         executeTrade(A, B, 100, 100);
 
         driver.setClockOffsets(-DAY_MS, -DAY_MS);
+        driver.shiftSteadyTime(DAY_MS);
         driver.executeInputs();
 
         assertThat(driver.queryAccount(A).withdrawable()).isZero();
     }
 
-    @Test
-    @ExpectedFailure(bug = "lead-request-lifetime", message = "a request that was delayed for a minute")
-    void requestThatWasStampedDuringAnUndoneStepExpiresAfterItsLifetime() {
+    @ParameterizedTest
+    @CsvSource({"5000, OK", "5001, EXPIRED", "60000, EXPIRED"})
+    void requestThatWasStampedDuringAnUndoneStepExpiresAfterItsLifetime(long delayMs, ResultCode expectedCode) {
         createAmpleTraders(D);
         LoginOutputDecoder login = driver.logInKey(D, false);
         driver.setClockOffsets(0, 3_600_000);
         driver.executeInputs();
-        long expiresAtMs = driver.getTimeMs() + 3_600_000 + 5_000;
+        long expiresAtMs = -(driver.getTimeMs() + 3_600_000 + 5_000);
         driver.setClockOffsets(0, 0);
-        driver.advanceTimeWithoutOutage(60_000);
+        driver.advanceTimeWithoutOutage(delayMs);
 
         List<Output> outputs = driver.executeInputs(Inputs.encodeRequests(
                 login.sessionId(),
@@ -144,8 +148,7 @@ final class ClockScenarioTest extends ScenarioSupport {
         assertThat(Output.selectMessages(outputs, ResultDecoder.class)
                         .getFirst()
                         .code())
-                .as("a request that was delayed for a minute")
-                .isEqualTo(ResultCode.EXPIRED);
+                .isEqualTo(expectedCode);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.factory;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.EngineTimes;
 import com.lucerna.exchange.engine.EpochSchedule;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.Genesis;
@@ -11,6 +12,7 @@ import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.BatchExecutor;
 import com.lucerna.exchange.engine.trading.query.QueryExecutor;
 import org.agrona.DirectBuffer;
@@ -78,6 +80,15 @@ final class TradingEngine implements Engine {
     public long getNextDeadlineMs() {
         checkOpen();
         return batchExecutor.getNextDeadlineMs();
+    }
+
+    @Override
+    public void readTimes(EngineTimes times) {
+        checkOpen();
+        times.earliestMs = RuleClocks.getEarliestMs(state.global);
+        times.latestMs = RuleClocks.getLatestMs(state.global);
+        times.steadyMs = RuleClocks.getSteadyMs(state.global);
+        times.requestMs = RuleClocks.getRequestMs(state.global);
     }
 
     @Override

@@ -36,7 +36,7 @@ public final class ExchangeState {
     public final Markets markets = new Markets(store, knownOrders.table, treeNodes);
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
-    public final UnconfirmedStep unconfirmedStep = new UnconfirmedStep(this, treeNodes);
+    public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
 
     /** Whether the present batch has had a {@code MemoryPressureInput}. No snapshot needs it. */
     public boolean hasMemoryPressure;
@@ -58,6 +58,11 @@ public final class ExchangeState {
 
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
+        if (rulesVersion > rules.version() && unconfirmedStep.isActive()) {
+            // Under later rules a step of the wall clocks counts toward no timer.
+            globalTable.prepareWrite(global);
+            unconfirmedStep.endStep(/* isUndone= */ true);
+        }
         if (rulesVersion < rules.version()) {
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();
@@ -71,7 +76,7 @@ public final class ExchangeState {
             }
             if (rulesVersion < RulesVersion.V3) {
                 knownOrders.clearLaterFields();
-                timers.shiftDeadlines(getNowMs() - getSteadyMs());
+                unconfirmedStep.shiftDeadlines(getNowMs() - getSteadyMs());
                 markets.shiftPriceTimes(getNowMs() - getSteadyMs());
                 sessions.results.clearTimes();
             }

@@ -66,7 +66,7 @@ public final class GlobalRecord {
     static final Field.Int64 LAST_CLIENT_INPUT_TIME_MS = LAYOUT.addInt64("lastClientInputTimeMs");
     /** Whether the loss of a shard has left no session connected since then. */
     static final Field.Uint8 ARE_GATEWAYS_LOST = LAYOUT.addUint8("areGatewaysLost");
-    /** The size of the {@link UnconfirmedStep}, or 0. */
+    /** The size of the {@link LegacyClockStep}, or 0. */
     static final Field.Int64 STEP_MS = LAYOUT.addInt64("stepMs");
     /** The last order id before that step. */
     static final Field.Int64 STEP_ORDER_ID = LAYOUT.addInt64("stepOrderId");
@@ -84,7 +84,11 @@ public final class GlobalRecord {
     /** The part of the fund's cash that draws and haircuts have reserved for unpaid deficits. */
     static final Field.Int64 INSURANCE_RESERVE = LAYOUT.addInt64("insuranceReserve");
 
+    /** {@link RuleClocks#getRequestMs Request time} less steady time. */
+    static final Field.Int64 REQUEST_OFFSET_MS = LAYOUT.addInt64("requestOffsetMs");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V5, REQUEST_OFFSET_MS)
             .introduceFields(RulesVersion.V5, INSURANCE_CAP_PPM, INSURANCE_WINDOW_MS, INSURANCE_RESERVE)
             .introduceFields(
                     RulesVersion.V4,

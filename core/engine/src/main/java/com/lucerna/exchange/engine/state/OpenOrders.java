@@ -101,15 +101,15 @@ public final class OpenOrders {
 
     /** Returns whether an open order is neither voided, expired at {@code nowMs} nor suspended. */
     public boolean canTrade(long order, long nowMs) {
-        return !isVoidedOrExpired(order, nowMs) && (UnconfirmedStep.getStepMs(global) == 0 || !isSuspended(order));
+        return !isVoidedOrExpired(order, nowMs) && (LegacyClockStep.getStepMs(global) == 0 || !isSuspended(order));
     }
 
     private boolean isSuspended(long order) {
         long allMarketsPosition = accounts.getPosition(OrderRecord.ACCOUNT_ID.get(order), 0);
         return OrderRecord.ORDER_ID.get(order)
                 <= Math.max(
-                        UnconfirmedStep.getSuspendedOrderId(global, getPosition(order)),
-                        UnconfirmedStep.getSuspendedOrderId(global, allMarketsPosition));
+                        LegacyClockStep.getSuspendedOrderId(global, getPosition(order)),
+                        LegacyClockStep.getSuspendedOrderId(global, allMarketsPosition));
     }
 
     /** Returns the status that results and queries show for a known order: a voided one counts as cancelled. */

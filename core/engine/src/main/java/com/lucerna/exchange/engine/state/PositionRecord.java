@@ -55,7 +55,7 @@ public final class PositionRecord {
 
     /** Derived; voided orders count. */
     public static final Field.Int32 UNTRIGGERED_COUNT = LAYOUT.addInt32("untriggeredCount");
-    /** What an {@link UnconfirmedStep} has done to the dead-man timer. It is 0 outside one. */
+    /** What an {@link LegacyClockStep} has done to the dead-man timer. It is 0 outside one. */
     static final Field.Int32 STEP_STATE = LAYOUT.addInt32("stepState");
 
     /** In the record of market 0: the gain hold for which {@link #GAIN_OFFSET} is valid. */

@@ -3,9 +3,9 @@ package com.lucerna.exchange.engine.state;
 import com.lucerna.exchange.engine.Engine;
 
 /**
- * The times on which the rules run. Log time cannot go back, so it follows a step of the operators' clocks late, and
- * only stamps events. Each getter takes the address of the {@link GlobalRecord}, and returns the log time before rules
- * version 3.
+ * The times on which the rules run. Log time only stamps events. The earliest and the latest time bound the wall time,
+ * and decide absolute deadlines. The other times measure durations. Each getter takes the address of the
+ * {@link GlobalRecord}, and returns the log time before rules version 3.
  */
 public final class RuleClocks {
     /** A working leader appends a batch at least twice in this time. */
@@ -13,11 +13,20 @@ public final class RuleClocks {
 
     private static final long MAX_OFFSET_MS = 1L << 42;
 
+    private static final long MAX_STEADY_TIME_MS = 1L << 52;
+
+    /** The wall times of two leaders can differ by this much. */
+    private static final long MAX_SKEW_MS = 500;
+
     private RuleClocks() {}
 
-    /** Moves all times to those of a batch. Invalid offsets count as 0. The global record must be writable. */
+    /**
+     * Moves all times to those of a batch. Invalid offsets count as 0. The global record must be writable.
+     *
+     * @param loggedSteadyMs the batch's steady time, or 0 if it has none
+     */
     public static void advanceClocks(
-            ExchangeState state, long batchTimeMs, long earliestOffsetMs, long latestOffsetMs) {
+            ExchangeState state, long batchTimeMs, long loggedSteadyMs, long earliestOffsetMs, long latestOffsetMs) {
         long global = state.global;
         long nowMs = Math.max(batchTimeMs, state.getNowMs());
         if (state.getRules().hasClockOffsets()) {
@@ -30,9 +39,15 @@ public final class RuleClocks {
             }
             long latestMs = Math.max(earliestMs, nowMs + (isValid ? latestOffsetMs : 0));
 
-            boolean isStepUndone =
-                    state.getRules().undoesClockSteps() && state.unconfirmedStep.updateStep(earliestMs, latestMs);
-            long elapsedMs = computeElapsedMs(state, latestMs, isStepUndone);
+            long elapsedMs;
+            if (state.getRules().logsSteadyTime()) {
+                boolean isLogged = 0 < loggedSteadyMs && loggedSteadyMs <= MAX_STEADY_TIME_MS;
+                elapsedMs = isLogged ? Math.max(0, loggedSteadyMs - getSteadyMs(global)) : nowMs - state.getNowMs();
+                long excessMs = latestMs - getLatestMs(global) - elapsedMs;
+                GlobalRecord.REQUEST_OFFSET_MS.add(global, excessMs > MAX_SKEW_MS ? excessMs : 0);
+            } else {
+                elapsedMs = state.unconfirmedStep.advanceBounds(earliestMs, latestMs);
+            }
             long steadyMs = getSteadyMs(global) + elapsedMs;
             OutageGrace.updateGrace(state, steadyMs, elapsedMs);
             long servedMs = state.sessions.hasConnectedSession() ? Math.min(elapsedMs, MAX_SERVED_GAP_MS) : 0;
@@ -42,15 +57,6 @@ public final class RuleClocks {
             GlobalRecord.STEADY_OFFSET_MS.set(global, steadyMs - nowMs);
         }
         GlobalRecord.TIME_MS.set(global, nowMs);
-    }
-
-    /** Bounds that narrow take no time. Bounds far below the previous ones hide an unknown time, such as an outage. */
-    private static long computeElapsedMs(ExchangeState state, long latestMs, boolean isStepUndone) {
-        long backwardMs = getEarliestMs(state.global) - latestMs;
-        if (backwardMs > 0) {
-            return state.getRules().undoesClockSteps() && backwardMs < OutageGrace.MIN_OUTAGE_MS ? 0 : backwardMs;
-        }
-        return isStepUndone ? -backwardMs : Math.max(0, latestMs - getLatestMs(state.global));
     }
 
     /** Returns a time that has certainly passed. Funding and the removal of expired orders wait for it. */
@@ -63,9 +69,35 @@ public final class RuleClocks {
         return GlobalRecord.TIME_MS.get(global) + GlobalRecord.LATEST_OFFSET_MS.get(global);
     }
 
-    /** Returns the latest time without an {@link UnconfirmedStep}. Matching removes the orders that expired by it. */
-    public static long getConfirmedMs(long global) {
-        return Math.max(getEarliestMs(global), getLatestMs(global) - UnconfirmedStep.getStepMs(global));
+    /** Returns whether an order that has expired by the latest time may trade again, and so must not be removed. */
+    public static boolean withholdsOrders(ExchangeState state) {
+        return state.getRules().logsSteadyTime()
+                ? getEarliestMs(state.global) < getLatestMs(state.global)
+                : state.unconfirmedStep.isActive();
+    }
+
+    /** Returns the time by which an order must have expired for matching to remove it. */
+    public static long getConfirmedMs(ExchangeState state) {
+        long global = state.global;
+        return state.getRules().logsSteadyTime()
+                ? getEarliestMs(global)
+                : Math.max(getEarliestMs(global), getLatestMs(global) - LegacyClockStep.getStepMs(global));
+    }
+
+    /**
+     * Returns the time that measures the lifetime of requests. It advances by the greater of the elapsed steady time and
+     * the elapsed wall time, so a request outlives neither a backward step nor a pause that the monotonic clocks missed.
+     */
+    public static long getRequestMs(long global) {
+        return getSteadyMs(global) + GlobalRecord.REQUEST_OFFSET_MS.get(global);
+    }
+
+    /** A positive {@code expiresAtMs} is a wall time, a negative one is a negated request time, and 0 never passes. */
+    public static boolean isRequestExpired(ExchangeState state, long expiresAtMs) {
+        if (expiresAtMs < 0 && state.getRules().logsSteadyTime()) {
+            return -getRequestMs(state.global) < expiresAtMs;
+        }
+        return expiresAtMs != 0 && getLatestMs(state.global) > expiresAtMs;
     }
 
     /** Returns the time that measures durations. It never goes back. */

@@ -48,7 +48,7 @@ public final class SessionRecord {
 
     public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
-    /** What an {@link UnconfirmedStep} has done to the armed timer. It is 0 outside one. */
+    /** What an {@link LegacyClockStep} has done to the armed timer. It is 0 outside one. */
     static final Field.Uint8 STEP_STATE = LAYOUT.addUint8("stepState");
 
     static final Field.Int32 KEY_PREVIOUS = LAYOUT.addInt32("keyPrevious");

@@ -5,7 +5,6 @@ import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /** The armed dead-man and disconnect timers, in firing order. The deadlines live in positions and sessions. */
 public final class Timers {
@@ -71,57 +70,17 @@ public final class Timers {
         }
     }
 
-    /** Adds {@code shiftMs} to every deadline. */
-    void shiftDeadlines(long shiftMs) {
-        List<Runnable> armings = new ArrayList<>();
-        while (shiftMs != 0 && !ownerByDeadline.isEmpty()) {
-            long owner = getNextOwner();
-            long deadlineMs = getNextDeadlineMs() + shiftMs;
-            if (isNextDisconnectTimer()) {
-                disarmDisconnectTimer(owner);
-                armings.add(() -> armDisconnectTimer(owner, deadlineMs));
-            } else {
-                setDeadManDeadline(owner, 0);
-                armings.add(() -> setDeadManDeadline(owner, deadlineMs));
-            }
-        }
-        armings.forEach(Runnable::run);
-    }
-
-    /** Adds {@code shiftMs} to the dead-man deadline of each position that {@code filter} accepts. */
-    void shiftDeadManDeadlines(long shiftMs, LongPredicate filter) {
-        List<Long> selectedPositions = new ArrayList<>();
+    /** Returns the sessions whose disconnect timer is armed, or else the positions whose dead-man timer is. */
+    List<Long> listOwners(boolean isDisconnect) {
+        List<Long> owners = new ArrayList<>();
         for (long node = ownerByDeadline.getFirstNode();
                 node != Table.NO_RECORD;
                 node = ownerByDeadline.findNextNode(node)) {
-            if ((SortedIndex.getMinor(node) & DISCONNECT_KEY_BIT) == 0) {
-                long position = positions.getRecord(SortedIndex.getValue(node));
-                if (filter.test(position)) {
-                    selectedPositions.add(position);
-                }
+            if (((SortedIndex.getMinor(node) & DISCONNECT_KEY_BIT) != 0) == isDisconnect) {
+                owners.add((isDisconnect ? sessions : positions).getRecord(SortedIndex.getValue(node)));
             }
         }
-        selectedPositions.forEach(
-                position -> setDeadManDeadline(position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) + shiftMs));
-    }
-
-    /** Returns the sessions whose disconnect timer is armed. */
-    List<Long> listArmedSessions() {
-        List<Long> armedSessions = new ArrayList<>();
-        for (long node = ownerByDeadline.getFirstNode();
-                node != Table.NO_RECORD;
-                node = ownerByDeadline.findNextNode(node)) {
-            if ((SortedIndex.getMinor(node) & DISCONNECT_KEY_BIT) != 0) {
-                armedSessions.add(sessions.getRecord(SortedIndex.getValue(node)));
-            }
-        }
-        return armedSessions;
-    }
-
-    void postponeDisconnectTimer(long session, long durationMs) {
-        long deadlineMs = SessionRecord.TIMER_DEADLINE_MS.get(session) + durationMs;
-        disarmDisconnectTimer(session);
-        armDisconnectTimer(session, deadlineMs);
+        return owners;
     }
 
     private static long getDisconnectKey(long session) {

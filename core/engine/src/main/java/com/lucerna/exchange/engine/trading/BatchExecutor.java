@@ -29,7 +29,6 @@ import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
@@ -39,14 +38,13 @@ import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import org.agrona.DirectBuffer;
 
 /** Wires the rules to one state, and runs the steps of a batch. */
 public final class BatchExecutor {
-    private static final int CLOCK_INPUT_BYTES = Messages.HEADER_BYTES + ClockInputDecoder.BLOCK_LENGTH;
-
     private final ExchangeState state;
     private final InputBuffer input;
     private final EventWriter events;
@@ -61,6 +59,7 @@ public final class BatchExecutor {
     private final Administration administration;
     private final RequestSequencer sequencer;
     private final InputPrefetcher prefetcher;
+    private final SteadyTimeInputDecoder steadyTime = new SteadyTimeInputDecoder();
     private final ClockInputDecoder clock = new ClockInputDecoder();
     private final SourceInputDecoder source = new SourceInputDecoder();
     private final LoginInputDecoder login = new LoginInputDecoder();
@@ -126,7 +125,7 @@ public final class BatchExecutor {
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
         boolean hasInputs = input.countMessages(list, length) > 0;
-        advanceClocks(timeMs, hasInputs, list + MessageList.LENGTH_BYTES);
+        advanceClocks(timeMs, list + MessageList.LENGTH_BYTES, hasInputs ? list + length : list);
         previousServedTimeMs = OutageGrace.recordService(state);
         if (state.getRules().tracksLastOrderEvents()) {
             state.lastOrderEvents.startTracking();
@@ -171,16 +170,23 @@ public final class BatchExecutor {
         return RuleClocks.getNextDeadlineMs(state);
     }
 
-    private void advanceClocks(long timeMs, boolean hasInputs, long firstMessage) {
-        if (hasInputs
-                && WireFields.ITEM_LENGTH.get(firstMessage) == CLOCK_INPUT_BYTES
-                && input.classifyMessage(MessageRole.INPUT, firstMessage, CLOCK_INPUT_BYTES)
-                        == ClockInputDecoder.TEMPLATE_ID) {
-            input.wrapDecoder(clock, firstMessage);
-            RuleClocks.advanceClocks(state, timeMs, clock.earliestOffsetMs(), clock.latestOffsetMs());
-        } else {
-            RuleClocks.advanceClocks(state, timeMs, 0, 0);
+    private void advanceClocks(long timeMs, long firstMessage, long endMessage) {
+        long message = firstMessage;
+        long steadyMs = 0;
+        if (message < endMessage && classifyInput(message) == SteadyTimeInputDecoder.TEMPLATE_ID) {
+            steadyMs = input.wrapDecoder(steadyTime, message).steadyTimeMs();
+            message = WireFields.getNextMessage(message);
         }
+        if (message < endMessage && classifyInput(message) == ClockInputDecoder.TEMPLATE_ID) {
+            input.wrapDecoder(clock, message);
+            RuleClocks.advanceClocks(state, timeMs, steadyMs, clock.earliestOffsetMs(), clock.latestOffsetMs());
+        } else {
+            RuleClocks.advanceClocks(state, timeMs, steadyMs, 0, 0);
+        }
+    }
+
+    private int classifyInput(long message) {
+        return input.classifyMessage(MessageRole.INPUT, message, WireFields.ITEM_LENGTH.get(message));
     }
 
     private void executeInputs(long firstMessage, long endMessage) {
@@ -194,7 +200,7 @@ public final class BatchExecutor {
     }
 
     private void executeInput(long message) {
-        switch (input.classifyMessage(MessageRole.INPUT, message, WireFields.ITEM_LENGTH.get(message))) {
+        switch (classifyInput(message)) {
             case RequestsInputDecoder.TEMPLATE_ID -> {
                 OutageGrace.recordClientInput(state);
                 sequencer.handleRequests(message, shardId);

@@ -75,8 +75,7 @@ final class RequestSequencer {
         long confirmedSequence = getConfirmedSequence(frame, session);
         results.discardResults(session, results.countResultsUpTo(session, confirmedSequence));
         SessionRecord.CONFIRMED_SEQUENCE.set(session, confirmedSequence);
-        boolean isExpired = WireFields.EXPIRES_AT_MS.get(frame) != 0
-                && RuleClocks.getLatestMs(global) > WireFields.EXPIRES_AT_MS.get(frame);
+        boolean isExpired = RuleClocks.isRequestExpired(state, WireFields.EXPIRES_AT_MS.get(frame));
         long command = frame + WireFields.FIRST_COMMAND_OFFSET;
         for (int i = 0; i < commandCount; i++, command = WireFields.getNextMessage(command)) {
             long sequence = firstSequence + i;

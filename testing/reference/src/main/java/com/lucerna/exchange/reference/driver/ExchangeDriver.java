@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ public final class ExchangeDriver implements AutoCloseable {
     private final Map<Integer, LoginOutputDecoder> logins = new TreeMap<>();
     private final Map<Integer, Long> lastSequences = new TreeMap<>();
     private List<EncodedMessage> clockInputs = List.of();
+    private OptionalLong steadyOffsetMs = OptionalLong.empty();
     private long position;
     private long timeMs = START_TIME_MS;
     private long adminSequence;
@@ -42,8 +44,12 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Executes one batch and returns its outputs. */
     public List<Output> executeInputs(EncodedMessage... inputs) {
-        List<EncodedMessage> messages =
-                Stream.concat(clockInputs.stream(), Stream.of(inputs)).toList();
+        List<EncodedMessage> steadyInputs = steadyOffsetMs.stream()
+                .mapToObj(offsetMs -> Inputs.encodeSteadyTime(timeMs + offsetMs))
+                .toList();
+        List<EncodedMessage> messages = Stream.of(steadyInputs, clockInputs, List.of(inputs))
+                .flatMap(List::stream)
+                .toList();
         List<Output> batchOutputs =
                 Output.splitRecords(executor.executeBatch(++position, timeMs, EncodedMessage.joinList(messages)));
         outputs.addAll(batchOutputs);
@@ -87,6 +93,11 @@ public final class ExchangeDriver implements AutoCloseable {
     /** Sets the bounds of the true time in the following batches, relative to their log time. */
     public void setClockOffsets(long earliestOffsetMs, long latestOffsetMs) {
         clockInputs = List.of(Inputs.encodeClock(earliestOffsetMs, latestOffsetMs));
+    }
+
+    /** Moves the steady time of the following batches by {@code shiftMs}, relative to their log time. */
+    public void shiftSteadyTime(long shiftMs) {
+        steadyOffsetMs = OptionalLong.of(steadyOffsetMs.orElse(0) + shiftMs);
     }
 
     /** Returns the outputs since the previous call. */

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.protocol.sbe.SteadyTimeInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputEncoder;
 import java.util.function.Consumer;
@@ -17,6 +18,10 @@ import java.util.function.Consumer;
 /** Encodes log inputs. */
 public final class Inputs {
     private Inputs() {}
+
+    public static EncodedMessage encodeSteadyTime(long steadyTimeMs) {
+        return EncodedMessage.encodeMessage(new SteadyTimeInputEncoder(), input -> input.steadyTimeMs(steadyTimeMs));
+    }
 
     public static EncodedMessage encodeClock(long earliestOffsetMs, long latestOffsetMs) {
         return EncodedMessage.encodeMessage(

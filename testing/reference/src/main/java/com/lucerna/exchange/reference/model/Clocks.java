@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.List;
@@ -32,9 +33,13 @@ final class Clocks {
         long nowMs = Math.max(state.nowMs, timeMs);
         long earliestMs = nowMs;
         long latestMs = nowMs;
-        if (!inputs.isEmpty()
-                && MessageValidator.decodeWellFormed(inputs.getFirst(), state.rulesVersion)
-                        instanceof ClockInputDecoder input
+        long loggedSteadyMs = 0;
+        int clockIndex = 0;
+        if (decodeInput(inputs, 0) instanceof SteadyTimeInputDecoder input) {
+            loggedSteadyMs = input.steadyTimeMs();
+            clockIndex = 1;
+        }
+        if (decodeInput(inputs, clockIndex) instanceof ClockInputDecoder input
                 && Arithmetic.isInRange(input.earliestOffsetMs(), 1 - nowMs, input.latestOffsetMs())
                 && input.latestOffsetMs() <= 1L << 42) {
             earliestMs += input.earliestOffsetMs();
@@ -46,7 +51,14 @@ final class Clocks {
         }
 
         long elapsedMs = Math.abs(latestMs - Math.clamp(latestMs, state.earliestMs, state.latestMs));
-        if (state.hasRules(RulesVersion.V4)) {
+        if (state.hasRules(RulesVersion.V5)) {
+            elapsedMs = Arithmetic.isInRange(loggedSteadyMs, 1, 1L << 52)
+                    ? Math.max(loggedSteadyMs, state.steadyMs) - state.steadyMs
+                    : nowMs - state.nowMs;
+            if (latestMs > state.latestMs + elapsedMs + 500) {
+                state.requestOffsetMs += latestMs - state.latestMs - elapsedMs;
+            }
+        } else if (state.hasRules(RulesVersion.V4)) {
             boolean isUndone = state.unconfirmedStep.updateStep(earliestMs, latestMs);
             if (latestMs < state.earliestMs) {
                 elapsedMs = elapsedMs < 5_000 ? 0 : elapsedMs;
@@ -77,6 +89,19 @@ final class Clocks {
         state.earliestMs = earliestMs;
         state.latestMs = latestMs;
         state.steadyMs = steadyMs;
+    }
+
+    private @Nullable MessageDecoderFlyweight decodeInput(List<EncodedMessage> inputs, int index) {
+        return index < inputs.size() ? MessageValidator.decodeWellFormed(inputs.get(index), state.rulesVersion) : null;
+    }
+
+    /** Must follow each change of the rules version. */
+    void applyRulesVersion() {
+        if (state.hasRules(RulesVersion.V5)) {
+            state.unconfirmedStep.endStep(/* isUndone= */ true);
+        } else {
+            state.requestOffsetMs = 0;
+        }
     }
 
     /** Must follow each input. */

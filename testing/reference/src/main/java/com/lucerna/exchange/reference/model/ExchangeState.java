@@ -48,6 +48,7 @@ final class ExchangeState {
     long earliestMs;
     long latestMs;
     long steadyMs;
+    long requestOffsetMs;
     long outageMs;
     long lastOrderId;
     long adminSequence;
@@ -129,6 +130,11 @@ final class ExchangeState {
                 .filter(account -> account.positions.containsKey(market.id))
                 .mapToLong(account -> Math.max(0, account.getPosition(market).lots))
                 .sum();
+    }
+
+    /** Returns by how much {@link #latestMs} may still fall. */
+    long getUncertaintyMs() {
+        return hasRules(RulesVersion.V5) ? latestMs - earliestMs : unconfirmedStep.stepMs;
     }
 
     boolean hasRules(int firstRulesVersion) {

@@ -120,8 +120,7 @@ final class Matching {
 
     /** Returns whether the order has lapsed even if an unconfirmed step is wrong. */
     boolean isRemovable(Order order) {
-        return order.isVoided
-                || order.isExpired(Math.max(state.earliestMs, state.latestMs - state.unconfirmedStep.stepMs));
+        return order.isVoided || order.isExpired(Math.max(state.earliestMs, state.latestMs - state.getUncertaintyMs()));
     }
 
     /** Returns whether meeting {@code maker} counts as a step. */

@@ -39,6 +39,7 @@ import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
@@ -84,6 +85,9 @@ final class MessageValidator {
     }
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
+        if (decoder instanceof SteadyTimeInputDecoder) {
+            return version < 4 ? -1 : decoder.sbeBlockLength();
+        }
         if (decoder instanceof CancelMatchingOrderDecoder
                 || decoder instanceof OutageInputDecoder
                 || decoder instanceof MemoryPressureInputDecoder

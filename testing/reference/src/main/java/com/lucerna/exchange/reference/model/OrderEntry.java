@@ -330,7 +330,7 @@ final class OrderEntry {
         return order.status == OrderStatus.UNTRIGGERED
                 && order.market.isLive(state.steadyMs)
                 && order.isTriggerReached()
-                && (state.unconfirmedStep.stepMs == 0
+                && (state.getUncertaintyMs() == 0
                         || registry.findLapseReason(order).isEmpty());
     }
 

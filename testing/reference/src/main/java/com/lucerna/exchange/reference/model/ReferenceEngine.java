@@ -191,6 +191,7 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public void setRulesVersion(int rulesVersion) {
         state.rulesVersion = rulesVersion;
+        clocks.applyRulesVersion();
         if (!state.hasRules(RulesVersion.V5)) {
             riskScan.returnToVersion4();
         }

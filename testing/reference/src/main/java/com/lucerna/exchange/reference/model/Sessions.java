@@ -224,7 +224,9 @@ final class Sessions {
         }
         session.confirmedSequence = confirmedSequence;
         session.results.headMap(confirmedSequence, true).clear();
-        boolean isExpired = input.expiresAtMs() != 0 && state.latestMs > input.expiresAtMs();
+        boolean isExpired = (input.expiresAtMs() < 0 && state.hasRules(RulesVersion.V5))
+                ? state.steadyMs + state.requestOffsetMs + input.expiresAtMs() > 0
+                : input.expiresAtMs() != 0 && state.latestMs > input.expiresAtMs();
         for (int index = 0; index < commands.size(); index++) {
             long sequence = firstSequence + index;
             state.workCount = 0;

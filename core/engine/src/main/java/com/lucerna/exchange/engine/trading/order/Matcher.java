@@ -155,7 +155,7 @@ public final class Matcher {
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
             if (!openOrders.canTrade(maker, nowMs) && state.getRules().skipsLapsedMakers()) {
-                if (openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(global))
+                if (openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state))
                         && (lapsedCount < stepLimit
                                 || (OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order))
                                         && budget.claimExtraRemoval()))) {

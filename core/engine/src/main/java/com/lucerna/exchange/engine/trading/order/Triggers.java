@@ -69,7 +69,7 @@ public final class Triggers {
 
     private void recheckSkippedOrders() {
         if (skipTimeMs != 0
-                && (!state.unconfirmedStep.isActive() || RuleClocks.getLatestMs(state.global) < skipTimeMs)) {
+                && (!RuleClocks.withholdsOrders(state) || RuleClocks.getLatestMs(state.global) < skipTimeMs)) {
             recheckMarkets();
         }
     }
@@ -128,7 +128,7 @@ public final class Triggers {
     /** Returns whether an unconfirmed step withholds the order, and if so records the time of the skip. */
     private boolean skipWithheldOrder(long order) {
         long latestMs = RuleClocks.getLatestMs(state.global);
-        if (!state.unconfirmedStep.isActive() || state.openOrders.canTrade(order, latestMs)) {
+        if (!RuleClocks.withholdsOrders(state) || state.openOrders.canTrade(order, latestMs)) {
             return false;
         }
         skipTimeMs = latestMs;

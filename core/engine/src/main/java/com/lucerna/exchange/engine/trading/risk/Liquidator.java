@@ -197,7 +197,7 @@ public final class Liquidator {
     /** Returns the order of the next step, or no record. From an order that an unconfirmed step withholds, only a live one counts. */
     private long findMaker(BookSide book, int limitTicks) {
         long maker = book.findFirstOrder(book.getBestLevelId());
-        if (maker != NO_RECORD && !state.openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state.global))) {
+        if (maker != NO_RECORD && !state.openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state))) {
             maker = book.findLiveOrderFrom(maker, state.openOrders, RuleClocks.getLatestMs(state.global));
         }
         return maker == NO_RECORD || book.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), limitTicks)

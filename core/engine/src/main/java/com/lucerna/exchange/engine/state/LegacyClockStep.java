@@ -8,13 +8,15 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A forward step of the clocks that is either an error or a suspension of the machines. Steady time includes it at once.
- * A timer that is due only for that reason suspends its orders, and the end of the step decides whether they
- * are cancelled or trade again.
+ * Derives steady time from the wall clocks, as rules versions 3 and 4 do. It includes a forward step at once. Under
+ * version 4, a timer that is due only for that reason suspends its orders, and the end of the step decides whether they
+ * are cancelled or trade again. Under other versions no step is ever active.
  */
-public final class UnconfirmedStep {
+public final class LegacyClockStep {
     /** The bounds of a step vary a little with the operators' samples. A change by this fraction of it ends it. */
     private static final long CHANGE_DIVISOR = 4;
+
+    private static final long MIN_BACKWARD_STEP_MS = 5_000;
 
     // The origin of a deadline: a session's step state, and the low bits of a position's.
     private static final int ARMED_BEFORE_STEP = 0;
@@ -35,7 +37,7 @@ public final class UnconfirmedStep {
     /** The positions with a nonzero step state. The key is (account id, market id). */
     private final SortedIndex positions;
 
-    UnconfirmedStep(ExchangeState state, Table treeNodes) {
+    LegacyClockStep(ExchangeState state, Table treeNodes) {
         this.state = state;
         global = state.global;
         positions = new SortedIndex(treeNodes);
@@ -46,7 +48,7 @@ public final class UnconfirmedStep {
         return GlobalRecord.STEP_MS.get(global);
     }
 
-    public boolean isActive() {
+    boolean isActive() {
         return getStepMs(global) != 0;
     }
 
@@ -56,8 +58,22 @@ public final class UnconfirmedStep {
         return idRange == 0 ? -1 : GlobalRecord.STEP_ORDER_ID.get(global) + idRange - 1;
     }
 
-    /** Starts or ends a step for the bounds of a batch, before the state takes them. Returns whether one was undone. */
-    boolean updateStep(long earliestMs, long latestMs) {
+    /**
+     * Takes the bounds of a batch before the state does, and returns its elapsed time. Bounds that narrow take no time.
+     * Bounds far below the previous ones hide an unknown time, such as an outage.
+     */
+    long advanceBounds(long earliestMs, long latestMs) {
+        boolean undoesSteps = state.getRules().undoesClockSteps();
+        boolean isUndone = undoesSteps && updateStep(earliestMs, latestMs);
+        long backwardMs = RuleClocks.getEarliestMs(global) - latestMs;
+        if (backwardMs > 0) {
+            return undoesSteps && backwardMs < MIN_BACKWARD_STEP_MS ? 0 : backwardMs;
+        }
+        return isUndone ? -backwardMs : Math.max(0, latestMs - RuleClocks.getLatestMs(global));
+    }
+
+    /** Starts or ends a step, and returns whether one was undone. */
+    private boolean updateStep(long earliestMs, long latestMs) {
         long stepMs = getStepMs(global);
         long widthMs = latestMs - earliestMs;
         long previousLatestMs = RuleClocks.getLatestMs(global);
@@ -93,22 +109,21 @@ public final class UnconfirmedStep {
     private void endStep(boolean isUndone, long nextStepMs) {
         // A larger step can be a suspension that followed the arming.
         long remainderMs = nextStepMs < getStepMs(global) ? nextStepMs : 0;
-        for (long session : state.timers.listArmedSessions()) {
+        for (long session : state.timers.listOwners(/* isDisconnect= */ true)) {
             int origin = SessionRecord.STEP_STATE.get(session);
             if (origin == POSTPONED_BY_STEP && !isUndone) {
                 state.timers.disarmDisconnectTimer(session);
             } else if (origin == ARMED_DURING_STEP && remainderMs != 0) {
-                state.timers.postponeDisconnectTimer(session, remainderMs);
+                postponeDisconnectTimer(session, remainderMs);
                 SessionRecord.STEP_STATE.set(session, ARMED_DURING_STEP);
             } else {
                 // This also clears the step state.
-                state.timers.postponeDisconnectTimer(
-                        session, origin == ARMED_BEFORE_STEP && isUndone ? getStepMs(global) : 0);
+                postponeDisconnectTimer(session, origin == ARMED_BEFORE_STEP && isUndone ? getStepMs(global) : 0);
             }
         }
         if (isUndone) {
-            state.timers.shiftDeadManDeadlines(getStepMs(global), position -> getOrigin(position) == ARMED_BEFORE_STEP);
-            state.timers.shiftDeadManDeadlines(remainderMs, position -> getOrigin(position) == ARMED_DURING_STEP);
+            postponeDeadManTimers(getStepMs(global), ARMED_BEFORE_STEP);
+            postponeDeadManTimers(remainderMs, ARMED_DURING_STEP);
             for (Market market : state.markets.getListedMarkets()) {
                 market.getBook(Sides.BUY).getLiveOrders().discardEntries();
                 market.getBook(Sides.SELL).getLiveOrders().discardEntries();
@@ -132,6 +147,27 @@ public final class UnconfirmedStep {
             startStep(nextStepMs);
             armedPositions.forEach(this::recordArming);
         }
+    }
+
+    private void postponeDeadManTimers(long durationMs, int origin) {
+        for (long position : state.timers.listOwners(/* isDisconnect= */ false)) {
+            if (getOrigin(position) == origin) {
+                state.timers.setDeadManDeadline(
+                        position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) + durationMs);
+            }
+        }
+    }
+
+    private void postponeDisconnectTimer(long session, long durationMs) {
+        long deadlineMs = SessionRecord.TIMER_DEADLINE_MS.get(session) + durationMs;
+        state.timers.disarmDisconnectTimer(session);
+        state.timers.armDisconnectTimer(session, deadlineMs);
+    }
+
+    /** Adds {@code shiftMs} to every deadline, for a return to rules version 2. No step may be active. */
+    void shiftDeadlines(long shiftMs) {
+        state.timers.listOwners(/* isDisconnect= */ true).forEach(session -> postponeDisconnectTimer(session, shiftMs));
+        postponeDeadManTimers(shiftMs, ARMED_BEFORE_STEP);
     }
 
     private void fireSuspendedTimer(long position) {
@@ -168,7 +204,7 @@ public final class UnconfirmedStep {
     /** Makes a disconnect timer that has just been armed, if any, one that was armed before the step. */
     public void backdateDisconnect(long session) {
         if (SessionRecord.IS_TIMER_ARMED.get(session) != 0) {
-            state.timers.postponeDisconnectTimer(session, -getStepMs(global));
+            postponeDisconnectTimer(session, -getStepMs(global));
         }
     }
 
@@ -198,7 +234,7 @@ public final class UnconfirmedStep {
         }
         long position = state.accounts.claimPosition(SessionRecord.ACCOUNT_ID.get(session), 0);
         setStepState(position, (int) getIdRange() << ID_RANGE_SHIFT | DISCONNECT_BIT | getOrigin(position));
-        state.timers.postponeDisconnectTimer(session, getStepMs(global));
+        postponeDisconnectTimer(session, getStepMs(global));
         SessionRecord.STEP_STATE.set(session, POSTPONED_BY_STEP);
         return true;
     }
