@@ -232,7 +232,9 @@ final class Pricing {
             if (market.nextFundingTimeMs == 0 || market.nextFundingTimeMs > state.earliestMs) {
                 continue;
             }
-            if (!market.premiumSamplesPpb.isEmpty() && market.isLive(state.steadyMs)) {
+            if (!market.premiumSamplesPpb.isEmpty()
+                    && market.mode == MarketMode.OPEN
+                    && (state.hasRules(RulesVersion.V5) || market.hasFreshIndex(state.steadyMs))) {
                 long premiumPpb =
                         market.premiumSamplesPpb.stream().reduce(0L, Long::sum) / market.premiumSamplesPpb.size();
                 long periodRatePpb =
@@ -246,6 +248,9 @@ final class Pricing {
                 long clampedRatePpb = Arithmetic.clampToRange(ratePpb, -maxRatePpb, maxRatePpb);
                 if (!hasRoomForFunding(market, clampedRatePpb)) {
                     continue;
+                }
+                if (!market.hasFreshIndex(state.steadyMs)) {
+                    state.solvency.holdBeforeChange(market);
                 }
                 applyFundingRate(market, clampedRatePpb);
             }

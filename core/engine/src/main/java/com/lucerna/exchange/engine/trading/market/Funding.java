@@ -13,6 +13,7 @@ import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.Arrays;
 
@@ -60,10 +61,13 @@ public final class Funding {
         for (Market market : state.markets.getListedMarkets()) {
             long dueTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
             if (dueTimeMs != 0 && dueTimeMs <= earliestMs) {
-                if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && market.isLive(state.getSteadyMs())) {
+                if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && paysFunding(market)) {
                     long ratePpb = computeRatePpb(market);
                     if (exceedsUnsettledLimit(market, ratePpb)) {
                         continue;
+                    }
+                    if (!market.isLive(state.getSteadyMs())) {
+                        hold.holdBeforeChange(market);
                     }
                     applyRate(market, ratePpb);
                 }
@@ -73,6 +77,13 @@ public final class Funding {
             }
         }
         state.markets.updateNextFundingTime();
+    }
+
+    /** The samples and the last index belong to the interval that ends, so a stale index does not cancel its payment. */
+    private boolean paysFunding(Market market) {
+        return state.getRules().appliesFundingAtStaleIndex()
+                ? market.hasMode(MarketMode.OPEN)
+                : market.isLive(state.getSteadyMs());
     }
 
     /** Clears the samples and schedules the next funding. The caller updates the earliest time of all markets. */
