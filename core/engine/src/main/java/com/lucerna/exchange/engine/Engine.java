@@ -15,7 +15,7 @@ public interface Engine extends AutoCloseable {
     long NO_DEADLINE = Long.MAX_VALUE;
 
     /** The upper bound of the length of a query's reply, in bytes. */
-    int MAX_REPLY_LENGTH = 131_072;
+    int MAX_REPLY_LENGTH = 640 << 10;
 
     /**
      * Executes one batch and one bounded slice of pending work, and appends the output records to {@code output}. No
@@ -52,10 +52,13 @@ public interface Engine extends AutoCloseable {
     /** Returns the version of the rules that the next batch runs under. */
     int getRulesVersion();
 
+    /** Returns the earliest rules version whose {@link IdLimits} cover the state. */
+    int getMinRulesVersion();
+
     /**
      * Selects the rules for the following batches. The version is not part of the engine's snapshot.
      *
-     * @throws IllegalArgumentException unless {@link RulesVersion#isSupported(int)}
+     * @throws IllegalArgumentException if the version is not supported, or is below {@link #getMinRulesVersion()}
      */
     void setRulesVersion(int rulesVersion);
 

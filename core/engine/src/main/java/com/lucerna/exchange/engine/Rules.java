@@ -26,6 +26,10 @@ public record Rules(int version) {
 
     // Sessions and administration
 
+    public IdLimits getIdLimits() {
+        return version >= RulesVersion.V5 ? IdLimits.FROM_V5 : IdLimits.BEFORE_V5;
+    }
+
     public boolean limitsAdminSequenceGap() {
         return version >= RulesVersion.V3;
     }

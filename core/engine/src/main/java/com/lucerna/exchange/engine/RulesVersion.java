@@ -18,7 +18,7 @@ public final class RulesVersion {
     public static final int PREVIOUS = CURRENT - 1;
 
     /** Version 1 has the rules and the state format of version 2, so data stored under either opens. */
-    private static final int OLDEST = 1;
+    public static final int OLDEST = 1;
 
     private RulesVersion() {}
 

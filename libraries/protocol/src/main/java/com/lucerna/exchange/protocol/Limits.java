@@ -17,6 +17,12 @@ public final class Limits {
     /** A gateway serves the sessions from this slot on with the threads that it keeps for market data. */
     public static final int FIRST_MARKET_DATA_SLOT = 1 << 15;
 
+    public static final int MAX_MARKET_ID = 2_048;
+    /** Also the highest key id. */
+    public static final int MAX_ACCOUNT_ID = (1 << 26) - 1;
+    /** The most accounts that can ever have withdrawn. A checkpoint's submission lists them all. */
+    public static final int MAX_WITHDRAWING_ACCOUNTS = 1 << 22;
+
     public static final int INSURANCE_ACCOUNT_ID = 0;
     public static final int FEE_ACCOUNT_ID = 1;
     /** The account id in a {@code LinkQuery} of the conflated depth, which may lag and so awaits no mass cancel. */

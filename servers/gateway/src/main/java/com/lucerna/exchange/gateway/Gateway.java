@@ -25,6 +25,8 @@ import org.agrona.concurrent.NanoClock;
  */
 public final class Gateway {
     private static final int OBSERVER_REQUESTS_PER_SECOND = 10_000;
+    /** The web API's depth subscription in every market. */
+    private static final long OBSERVER_DEPTH_LEVELS_PER_SECOND = 2_000L * Limits.MAX_MARKET_ID;
 
     private final int gatewayIndex;
     private final InetSocketAddress clientAddress;
@@ -160,6 +162,7 @@ public final class Gateway {
     static AccountBudget createObserverBudget(long nowNs) {
         AccountBudget budget = AccountBudget.createFull(nowNs);
         budget.setRates(OBSERVER_REQUESTS_PER_SECOND, OBSERVER_REQUESTS_PER_SECOND, OBSERVER_REQUESTS_PER_SECOND);
+        budget.depthLevels().setLimit(OBSERVER_DEPTH_LEVELS_PER_SECOND);
         return budget;
     }
 }

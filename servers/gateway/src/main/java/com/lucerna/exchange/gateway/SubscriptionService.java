@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway;
 import com.lucerna.exchange.gateway.feed.DepthTier;
 import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.gateway.feed.Subscription;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
@@ -14,7 +15,8 @@ import org.agrona.concurrent.NanoClock;
 
 /** Authorizes the subscriptions of clients, and keeps those of each connection. */
 final class SubscriptionService {
-    private static final int MAX_SUBSCRIPTIONS_PER_CONNECTION = 1_024;
+    /** Both feeds of every market, the account feed and the fills. */
+    private static final int MAX_SUBSCRIPTIONS_PER_CONNECTION = 2 * Limits.MAX_MARKET_ID + 2;
 
     private static final int MAX_DEPTH_INTERVAL_MS = 60_000;
     private static final int TOKENS_PER_SUBSCRIBE = 8;

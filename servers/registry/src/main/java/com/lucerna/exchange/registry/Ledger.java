@@ -35,7 +35,7 @@ final class Ledger {
     static final long MAX_TOTAL = 1L << 59;
 
     /** The engine has no account above this id, so a deposit to one would be lost. */
-    static final int MAX_ACCOUNT_ID = (1 << 22) - 1;
+    static final int MAX_ACCOUNT_ID = Limits.MAX_ACCOUNT_ID;
 
     private final JournaledTables tables;
     private final FundingTable fundings;

@@ -19,6 +19,7 @@ import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.Registry;
@@ -44,6 +45,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     private final Ledger ledger;
     private final ClusterTable clusters;
     private final CheckpointTable checkpoints;
+    private final AccountIdLimit accountIdLimit;
 
     private final KeyTable keys;
     private final Receipts receipts;
@@ -60,6 +62,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         ledger = new Ledger(tables, fundings, walletRequests, genesis);
         clusters = new ClusterTable(tables, genesis);
         checkpoints = new CheckpointTable(tables, ledger);
+        accountIdLimit = new AccountIdLimit(tables, clusters, checkpoints);
         keys = new KeyTable(tables);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
         clusterReceipts = new ClusterReceipts(clusters, receipts, genesis.walletMasterSecret());
@@ -248,12 +251,18 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public FundingReceipt fundAccounts(FundingRequest request) {
-        return computeInTransaction(() -> ledger.fundAccounts(request));
+        return computeInTransaction(() -> {
+            request.grants().stream().mapToInt(Grant::accountId).max().ifPresent(accountIdLimit::checkDeposit);
+            return ledger.fundAccounts(request);
+        });
     }
 
     @Override
     public Deposit depositFunds(DepositRequest request) {
-        return computeInTransaction(() -> ledger.depositFunds(request));
+        return computeInTransaction(() -> {
+            accountIdLimit.checkDeposit(request.accountId());
+            return ledger.depositFunds(request);
+        });
     }
 
     @Override
@@ -288,7 +297,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public void postAnnouncement(SignedAnnouncement announcement) {
-        runInTransaction(() -> clusters.addAnnouncement(announcement, checkpoints.getLatestEpoch()));
+        runInTransaction(() -> {
+            clusters.addAnnouncement(announcement, checkpoints.getLatestEpoch());
+            // This reads every deposit, so it follows the check of the signature. A refusal rolls back.
+            accountIdLimit.checkAnnouncement(announcement.announcement());
+        });
     }
 
     @Override

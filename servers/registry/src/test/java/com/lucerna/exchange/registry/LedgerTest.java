@@ -47,6 +47,7 @@ class LedgerTest {
     /** A restore presents the receipts without a certificate. */
     @Test
     void everyReceiptFitsTheBodyOfAnAnonymousRequest() {
+        RegistryFixture.registerRulesVersion(registry, 1, 5);
         long amount = Ledger.MAX_TOTAL / 5_000;
         for (int index = 0; index < 500; index++) {
             int accountId = Ledger.MAX_ACCOUNT_ID - index % 250;
@@ -68,6 +69,30 @@ class LedgerTest {
                     .allSatisfy(receipt -> assertThat(RegistryJson.MAPPER.writeValueAsBytes(receipt).length)
                             .isLessThanOrEqualTo(RequestHandler.MAX_ANONYMOUS_BODY_BYTES));
         }
+    }
+
+    @Test
+    void acceptsALargeAccountIdOnlyWhileEveryPossibleRulesVersionHasIt() {
+        Runnable fundLargeId =
+                () -> registry.fundAccounts(FundingRequest.createFaucetRequest(1, List.of(new Grant(1 << 22, 0, 1))));
+        assertRefused(RefusalCode.INVALID_REQUEST, fundLargeId);
+        RegistryFixture.registerRulesVersion(registry, 1, 4);
+        assertRefused(RefusalCode.INVALID_REQUEST, fundLargeId);
+        RegistryFixture.registerRulesVersion(registry, 2, 5);
+        announceEarlierRules(1);
+        assertRefused(RefusalCode.INVALID_REQUEST, fundLargeId);
+        assertThat(registry.getDeposits(0, 10)).isEmpty();
+
+        registry.postAbort(RegistryFixture.createAbort(1, 1, 0, 1));
+        fundLargeId.run();
+        assertRefused(RefusalCode.INVALID_REQUEST, () -> announceEarlierRules(2));
+        assertThat(registry.getClusters().findPending()).isEmpty();
+    }
+
+    private void announceEarlierRules(long announcementId) {
+        var announcement = RegistryFixture.createAnnouncement(announcementId, 4, 10);
+        RegistryFixture.createApprovals(announcement, 1, 0, 1).forEach(registry::postApproval);
+        registry.postAnnouncement(announcement);
     }
 
     @Test

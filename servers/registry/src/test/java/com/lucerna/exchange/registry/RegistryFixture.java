@@ -101,6 +101,23 @@ final class RegistryFixture {
                 new CheckpointCertificate(checkpoint, signStatement(checkpoint, generation, 0, 1, 2)), List.of(leaves));
     }
 
+    /** Registers a checkpoint of generation 1 that covers no deposit. */
+    static void registerRulesVersion(Registry registry, long epoch, int rulesVersion) {
+        var checkpoint = new Checkpoint(
+                EXCHANGE_ID,
+                1,
+                epoch,
+                epoch * 10,
+                rulesVersion,
+                Digest.ZERO,
+                Digest.ZERO,
+                new WithdrawalTree(List.of()).getRoot(),
+                0,
+                0);
+        registry.postCheckpoint(new CheckpointSubmission(
+                new CheckpointCertificate(checkpoint, signStatement(checkpoint, 1, 0, 1)), List.of()));
+    }
+
     /** Registers a checkpoint in which {@link #ACCOUNT_ID} has withdrawn {@code withdrawnTotal}, and returns its proof. */
     static WithdrawalProof registerWithdrawal(Registry registry, int generation, long epoch, long withdrawnTotal) {
         registry.postCheckpoint(createSubmission(

@@ -16,6 +16,7 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.PinnedKeys;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.registry.journal.MirroredJournal;
@@ -223,7 +224,7 @@ class RegistryServerTest {
     }
 
     private static void registerLargestCheckpoint(Registry client) {
-        int leafCount = Ledger.MAX_ACCOUNT_ID + 1;
+        int leafCount = Limits.MAX_WITHDRAWING_ACCOUNTS;
         var tree = new WithdrawalTree(WithdrawalLeaves.collectLeaves(
                 leafCount,
                 IntStream.range(0, leafCount)
@@ -240,7 +241,7 @@ class RegistryServerTest {
 
     private static void checkLastAccountIsPaid(Registry client) {
         WithdrawalProof proof =
-                client.findWithdrawalProof(Ledger.MAX_ACCOUNT_ID).orElseThrow();
+                client.findWithdrawalProof(Limits.MAX_WITHDRAWING_ACCOUNTS - 1).orElseThrow();
         assertThat(client.claimWithdrawal(proof).paidAmount()).isEqualTo(1);
     }
 

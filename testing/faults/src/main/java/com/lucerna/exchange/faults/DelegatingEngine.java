@@ -39,6 +39,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public int getMinRulesVersion() {
+        return delegate.getMinRulesVersion();
+    }
+
+    @Override
     public void setRulesVersion(int rulesVersion) {
         delegate.setRulesVersion(rulesVersion);
     }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -110,14 +111,20 @@ final class BoundaryTest extends ScenarioSupport {
     }
 
     @Test
-    void priceReportHoldsAtMost256Entries() {
+    void priceReportHoldsAtMostOneEntryForEachMarketId() {
+        checkPriceReportLimit(2_048);
+        executor.setRulesVersion(RulesVersion.V4);
+        checkPriceReportLimit(256);
+    }
+
+    private void checkPriceReportLimit(int maxEntryCount) {
         Map<Integer, Long> prices = new TreeMap<>();
-        IntStream.rangeClosed(1, 256).forEach(marketId -> prices.put(marketId, 10_000L));
+        IntStream.rangeClosed(1, maxEntryCount).forEach(marketId -> prices.put(marketId, 10_000L));
         ResultDecoder result = driver.sendCommand(ORACLE, Commands.encodePriceReport(prices));
         assertThat(result.code()).isEqualTo(ResultCode.UNKNOWN_MARKET);
         assertThat(result.value()).isEqualTo(1);
 
-        prices.put(257, 10_000L);
+        prices.put(maxEntryCount + 1, 10_000L);
         assertThat(driver.sendCommand(ORACLE, Commands.encodePriceReport(prices))
                         .code())
                 .isEqualTo(ResultCode.MALFORMED);

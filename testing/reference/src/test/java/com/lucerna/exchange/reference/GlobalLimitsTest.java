@@ -55,6 +55,7 @@ final class GlobalLimitsTest {
 
     @Test
     void refusesAKeyBeyondTheLimitAfterARestore() {
+        executor.setRulesVersion(RulesVersion.V4);
         for (int firstId = 2; firstId <= MAX_KEYS; firstId += 1000) {
             driver.administerExchange(IntStream.rangeClosed(firstId, Math.min(MAX_KEYS, firstId + 999))
                     .mapToObj(keyId -> Commands.encodeIssueKey(keyId, 1, 1))
@@ -64,6 +65,9 @@ final class GlobalLimitsTest {
 
         assertThatThrownBy(() -> driver.administerExchange(Commands.encodeIssueKey(MAX_KEYS + 1, 1, 1)))
                 .hasMessageContaining("LIMIT_EXCEEDED");
+        executor.setRulesVersion(RulesVersion.V5);
+        driver.administerExchange(Commands.encodeIssueKey(MAX_KEYS + 1, 1, 1));
+        assertThat(executor.getEngine().getMinRulesVersion()).isEqualTo(RulesVersion.V5);
     }
 
     @Test

@@ -6,23 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class HighestIdTest {
-    private static final int MAX_ID = (1 << 22) - 1;
+    @ParameterizedTest
+    @CsvSource({"4, 4194303", "5, 67108863"})
+    void highestAccountAndKeyWorkAndTheNextIdsDoNot(int rulesVersion, int maxId) {
+        var executor = new ComparingExecutor(/* restoreIntervalBatches= */ 3);
+        executor.setRulesVersion(rulesVersion);
+        try (var driver = new ExchangeDriver(executor)) {
+            driver.createTrader(maxId, 10);
+            driver.depositCash(maxId + 1, 7);
 
-    @Test
-    void highestAccountAndKeyWorkAndTheNextIdsDoNot() {
-        try (var driver = new ExchangeDriver(new ComparingExecutor(/* restoreIntervalBatches= */ 3))) {
-            driver.createTrader(MAX_ID, 10);
-            driver.depositCash(MAX_ID + 1, 7);
-
-            assertThat(driver.sendCommand(MAX_ID, Commands.encodeWithdraw(10)).value())
+            assertThat(driver.sendCommand(maxId, Commands.encodeWithdraw(10)).value())
                     .isEqualTo(10);
             assertThat(driver.queryAccount(Limits.INSURANCE_ACCOUNT_ID).cash()).isEqualTo(7);
-            assertThatThrownBy(() -> driver.administerExchange(Commands.encodeSetAccount(MAX_ID + 1, 0, 0)))
+            assertThatThrownBy(() -> driver.administerExchange(Commands.encodeSetAccount(maxId + 1, 0, 0)))
                     .hasMessageContaining("INVALID_PARAMETER");
-            assertThatThrownBy(() -> driver.administerExchange(Commands.encodeIssueKey(MAX_ID + 1, MAX_ID, 1)))
+            assertThatThrownBy(() -> driver.administerExchange(Commands.encodeIssueKey(maxId + 1, maxId, 1)))
                     .hasMessageContaining("INVALID_PARAMETER");
         }
     }

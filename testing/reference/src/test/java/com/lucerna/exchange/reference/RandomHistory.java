@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -84,6 +85,7 @@ final class RandomHistory {
     private final boolean isCalm;
     private final boolean hasExtendedInputs;
     private List<EncodedMessage> clockInputs = List.of();
+    private int rulesVersion;
     private long position;
     private long timeMs = ExchangeDriver.START_TIME_MS;
     private long adminSequence;
@@ -112,6 +114,7 @@ final class RandomHistory {
     void runBatches(int batchCount, int maxRulesVersion) {
         List<Integer> rulesVersions =
                 IntStream.rangeClosed(RulesVersion.V2, maxRulesVersion).boxed().toList();
+        rulesVersion = maxRulesVersion;
         setUpExchange();
         for (int index = 0; index < batchCount; index++) {
             timeMs += draws.drawChance(0.9)
@@ -126,7 +129,9 @@ final class RandomHistory {
             executeBatch(draws.corruptBytes(EncodedMessage.joinList(inputs)));
             runRandomQuery();
             if (draws.drawChance(versionChangeProbability)) {
-                executor.setRulesVersion(draws.pickElement(rulesVersions));
+                int drawnVersion = draws.pickElement(rulesVersions);
+                rulesVersion = Math.max(drawnVersion, hasLargeIds() ? RulesVersion.V5 : 0);
+                executor.setRulesVersion(rulesVersion);
             }
         }
         for (int count = 0; executor.hasPendingWork(); count++) {
@@ -298,7 +303,19 @@ final class RandomHistory {
     private int drawAccountId() {
         return draws.drawChance(0.85)
                 ? draws.pickElement(clients).accountId
-                : draws.pickOne(0, 0, 1, 77, -1, 4_194_304);
+                : draws.pickOne(0, 0, 1, 77, -1, rulesVersion < RulesVersion.V5 ? 4_194_304 : 67_108_864);
+    }
+
+    /** Such a state cannot return to rules version 4. */
+    private boolean hasLargeIds() {
+        var exchange = executor.answerQuery(0, Queries.EXCHANGE).decodeAs(ExchangeReplyDecoder.class);
+        int maxMarketId = 0;
+        for (var market : executor.answerQuery(0, Queries.encodeMarkets(0))
+                .decodeAs(MarketsReplyDecoder.class)
+                .markets()) {
+            maxMarketId = market.marketId();
+        }
+        return maxMarketId > 256 || Math.max(exchange.maxAccountId(), exchange.maxKeyId()) > 4_194_303;
     }
 
     private EncodedMessage encodeLogin(Client client) {

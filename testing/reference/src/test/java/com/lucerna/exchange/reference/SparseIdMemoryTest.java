@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** The memory that the engine faults in ahead of its use follows the number of accounts, and not their ids. */
 final class SparseIdMemoryTest {
-    private static final int MAX_ID = (1 << 22) - 1;
+    private static final int MAX_ID = (1 << 26) - 1;
 
     @Test
     void highestIdsPopulateNoMoreMemoryThanLowOnes() {
@@ -18,8 +18,8 @@ final class SparseIdMemoryTest {
 
     @Test
     void scatteredAccountsCountWithThePagesThatTheyOccupy() {
-        assertThat(measureAccounts(/* idStep= */ 1)).isBetween(1_000L * 1_000, 1_000L * 1_500);
-        assertThat(measureAccounts(/* idStep= */ 4_000)).isBetween(1_000L * 8_192, 1_000L * 9_000);
+        assertThat(measureAccounts(/* idStep= */ 1)).isBetween(1_000L * 120, 1_000L * 140);
+        assertThat(measureAccounts(/* idStep= */ 4_000)).isBetween(1_000L * 4_096, 1_000L * 4_200);
     }
 
     /** Returns the memory that 1,000 accounts add. */

@@ -12,6 +12,7 @@ import com.lucerna.exchange.loadgen.workload.Workload.Phase;
 import com.lucerna.exchange.loadgen.workload.Workload.Population;
 import com.lucerna.exchange.loadgen.workload.Workload.Positions;
 import com.lucerna.exchange.loadgen.workload.Workload.SingleLong;
+import com.lucerna.exchange.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the tables of one workload file into a {@link Workload}, and checks the keys against each other. */
 final class WorkloadParser {
     private static final int SCHEMA_VERSION = 1;
-    private static final int MAX_MARKET_COUNT = 256;
+
     private static final List<String> FEATURES = List.of(
             "post_only",
             "ioc",
@@ -127,7 +128,7 @@ final class WorkloadParser {
     }
 
     private Population parsePopulation(TableReader table) {
-        marketCount = table.readInt("markets", 1, MAX_MARKET_COUNT);
+        marketCount = table.readInt("markets", 1, Limits.MAX_MARKET_ID);
         var population = new Population(
                 table.readCount("makers"),
                 table.readCount("traders"),

@@ -66,6 +66,11 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public int getMinRulesVersion() {
+        return state.getMinRulesVersion();
+    }
+
+    @Override
     public void setRulesVersion(int rulesVersion) {
         batchExecutor.setRulesVersion(RulesVersion.checkSupported(rulesVersion));
     }

@@ -6,7 +6,7 @@ import com.lucerna.exchange.engine.snapshot.OrderPartitions.Partition;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import org.agrona.UnsafeApi;
+import com.lucerna.exchange.engine.state.PositionDirectories;
 
 /**
  * Adds the open orders of a few accounts to their positions, which stay in the cache meanwhile. Linkers of different
@@ -73,7 +73,7 @@ final class OrderLinker {
     }
 
     private int claimPositionIndex(int accountId, int marketId) {
-        int index = UnsafeApi.getInt(accounts.getDirectorySlot(accountId, marketId));
+        int index = PositionDirectories.findPositionIndex(accounts.getAccount(accountId), marketId);
         if (index != Table.NO_INDEX) {
             return index;
         }

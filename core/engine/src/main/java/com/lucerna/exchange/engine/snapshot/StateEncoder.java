@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.snapshot;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.engine.memory.FrozenTable;
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.state.AccountRecord;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A frozen view of the state. Creating one costs O(1): it notes each table's extent and starts copy-on-write. */
 public final class StateEncoder implements FrozenState {
     private static final List<Section> SECTIONS = List.of(Section.values());
-    private static final int MARKET_ID_BITS = 9;
+
     /** The bytes at the start of a record that hold its id and, for an order, its status. */
     private static final int ID_PREFIX_BYTES = 24;
 
@@ -35,6 +36,8 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable results;
     private final FrozenTable orders;
     private final FrozenTable conditions;
+    private final IdSet accountIds;
+    private final IdSet keyIds;
     private final List<KnownOrders.ClosedList> closedLists;
     private final int formatVersion;
 
@@ -59,6 +62,8 @@ public final class StateEncoder implements FrozenState {
         results = state.sessions.results.blocks.freezeTable(viewPosition);
         orders = state.knownOrders.table.freezeTable(viewPosition);
         conditions = state.knownOrders.conditions.freezeTable(viewPosition);
+        accountIds = state.accounts.ids;
+        keyIds = state.sessions.keyIds;
         closedLists = state.knownOrders.describeClosedLists();
         formatVersion = ChunkBuffer.getFormatVersion(state.getRulesVersion());
     }
@@ -132,28 +137,15 @@ public final class StateEncoder implements FrozenState {
         return switch (section) {
             case EXCHANGE -> new SortedRecordSource(global, scratch, 0, _ -> 0);
             case MARKET -> new SortedRecordSource(markets, scratch, ID_PREFIX_BYTES, MarketRecord.MARKET_ID::get);
-            case ACCOUNT ->
-                new SortedRecordSource(
-                        accounts,
-                        scratch,
-                        ID_PREFIX_BYTES,
-                        account -> selectKey(
-                                AccountRecord.EXISTS.get(account) != 0, AccountRecord.ACCOUNT_ID.get(account)));
+            case ACCOUNT -> new IdRecordSource(accounts, accountIds, 1, AccountRecord.EXISTS);
             case POSITION ->
                 new SortedRecordSource(
                         positions,
                         scratch,
                         positions.recordBytes(),
                         position -> selectKey(
-                                PositionRecord.hasEncodedState(position),
-                                (long) PositionRecord.ACCOUNT_ID.get(position) << MARKET_ID_BITS
-                                        | PositionRecord.MARKET_ID.get(position)));
-            case KEY ->
-                new SortedRecordSource(
-                        keys,
-                        scratch,
-                        ID_PREFIX_BYTES,
-                        key -> selectKey(KeyRecord.KEY_ID.get(key) != 0, KeyRecord.KEY_ID.get(key)));
+                                PositionRecord.hasEncodedState(position), PositionRecord.getSortKey(position)));
+            case KEY -> new IdRecordSource(keys, keyIds, 0, KeyRecord.KEY_ID);
             case SESSION -> new SortedRecordSource(sessions, scratch, ID_PREFIX_BYTES, SessionRecord.SESSION_ID::get);
             case RESULT -> new ResultSource(sessions, results, scratch);
             case OPEN_ORDER ->

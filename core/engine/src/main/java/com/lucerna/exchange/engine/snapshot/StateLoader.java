@@ -115,6 +115,10 @@ public final class StateLoader implements AutoCloseable {
         buffer.checkField(
                 Accounts.isValidId(accountId) && accountId > state.accounts.getMaxAccountId(), "accountId", accountId);
         AccountRecord.CODEC.copyFields(source, state.accounts.claimAccount(accountId));
+        buffer.checkField(
+                AccountRecord.WITHDRAWN_TOTAL.get(source) == 0 || state.accounts.tryAddWithdrawingAccount(),
+                "accountId",
+                accountId);
     }
 
     private void loadPosition(long source) {

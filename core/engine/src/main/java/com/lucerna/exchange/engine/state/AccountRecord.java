@@ -22,6 +22,8 @@ public final class AccountRecord {
 
     public static final Field.Int64 SEQUENCE = LAYOUT.addInt64("sequence");
     public static final Field.Int64 CASH = LAYOUT.addInt64("cash");
+    /** Derived: see {@link PositionDirectories}. */
+    static final Field.Int64 DIRECTORY = LAYOUT.addInt64("directory");
     /** 0 selects the default. */
     public static final Field.Int32 MAX_OPEN_ORDERS = LAYOUT.addInt32("maxOpenOrders");
     /** Derived; voided orders count. */
@@ -33,12 +35,14 @@ public final class AccountRecord {
     public static final Field.Int64 MIN_POSITION_VALUE = LAYOUT.addInt64("minPositionValue");
     public static final Field.Int64 MAX_INITIAL_MARGIN = LAYOUT.addInt64("maxInitialMargin");
     public static final Field.Int64 MAX_MAINTENANCE_MARGIN = LAYOUT.addInt64("maxMaintenanceMargin");
+    /** The notional of all positions at the highest prices of their markets. */
+    public static final Field.Int64 MAX_GROSS_NOTIONAL = LAYOUT.addInt64("maxGrossNotional");
 
     public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
 
     public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
-    /** Derived: bit {@code marketId - 1} is set for each nonzero position. */
-    static final Field.Bytes POSITION_BITS = LAYOUT.addBytes("positionBits", EngineLimits.MAX_MARKET_ID / Byte.SIZE);
+    /** Derived. */
+    static final Field.Int32 POSITION_RECORD_COUNT = LAYOUT.addInt32("positionRecordCount");
 
     public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
     public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");
@@ -57,6 +61,6 @@ public final class AccountRecord {
 
     public static void prefetchBothLines(long account) {
         Prefetcher.touchRecord(account);
-        Prefetcher.touchField(account, ACCOUNT_ID);
+        Prefetcher.touchField(account, POSITION_RECORD_COUNT);
     }
 }

@@ -1,13 +1,23 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.protocol.Limits;
+
 /** The limits in the first table of {@code docs/trading-rules.md}. */
 public final class EngineLimits {
-    public static final int MAX_MARKET_ID = 256;
-    /** The highest account id, key id and session id. */
-    public static final int MAX_ID = (1 << 22) - 1;
+    /** This limit and the next two size the tables. {@code Rules.getIdLimits} has those of each rules version. */
+    public static final int MAX_MARKET_ID = Limits.MAX_MARKET_ID;
+    /** The highest account id and key id. */
+    public static final int MAX_ID = Limits.MAX_ACCOUNT_ID;
+
+    public static final int MAX_SESSIONS = (1 << 24) - 1;
 
     public static final long BALANCE_LIMIT = 1L << 59;
     public static final long MAX_NOTIONAL = 1L << 53;
+    /** Bounds the notional of an account's positions at the highest prices, and so every sum over its positions. */
+    public static final long MAX_ACCOUNT_NOTIONAL = 1L << 61;
+    /** Open orders are not within that bound, so an account's initial margin saturates here. */
+    public static final long MAX_INITIAL_MARGIN = 1L << 62;
+
     public static final int DEFAULT_MAX_OPEN_ORDERS = 100_000;
     public static final int MAX_OPEN_ORDERS = 1 << 28;
 
@@ -33,12 +43,12 @@ public final class EngineLimits {
     public static final int MAX_PROTECTIVE_ORDERS = 4;
 
     public static final int MAX_SESSIONS_PER_KEY = 256;
-    public static final int MAX_KEYS = 1 << 20;
+
     public static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
     /** From rules version 4, each account can rest this many orders whatever the others do. */
     public static final int RESERVED_OPEN_ORDERS = 16;
-    /** The levels beyond this count are those of the reserved orders. Only an account with a key has orders. */
-    static final int MAX_SHARED_PRICE_LEVELS = MAX_PRICE_LEVELS - MAX_KEYS * RESERVED_OPEN_ORDERS;
+    /** The levels beyond this count are those of the reserved orders of 2^20 accounts. */
+    static final int MAX_SHARED_PRICE_LEVELS = MAX_PRICE_LEVELS - (1 << 20) * RESERVED_OPEN_ORDERS;
 
     /** While this many results are stored in all, a session's window is {@link #REDUCED_WINDOW_SIZE}. */
     public static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
@@ -47,8 +57,8 @@ public final class EngineLimits {
     public static final int MAX_TIERS = 8;
     public static final int MAX_PRICE_SOURCES = 16;
 
-    /** Only an account with a key gets position records: one for each market, and one for the timer of market 0. */
-    static final int MAX_POSITIONS = MAX_KEYS * (MAX_MARKET_ID + 1);
+    /** The capacity of the table of position records. */
+    static final int MAX_POSITIONS = 1 << 29;
 
     private EngineLimits() {}
 }

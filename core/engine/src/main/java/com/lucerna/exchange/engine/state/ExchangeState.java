@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.IdLimits;
 import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
@@ -12,11 +13,11 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    /** For each open order an expiry, a voided side twice, and a trigger or a live-order entry; level pages; timers and their step states. */
+    /** For each open order an expiry, a voided side twice, and a trigger or a live-order entry; level pages; timers. */
     private static final int MAX_TREE_NODE_COUNT = 4 * EngineLimits.MAX_OPEN_ORDERS
             + EngineLimits.MAX_PRICE_LEVELS
-            + 2 * EngineLimits.MAX_POSITIONS
-            + EngineLimits.MAX_ID;
+            + EngineLimits.MAX_POSITIONS
+            + EngineLimits.MAX_SESSIONS;
 
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
 
@@ -34,6 +35,7 @@ public final class ExchangeState {
     public final OpenOrders openOrders =
             new OpenOrders(store, knownOrders, lastOrderEvents, accounts, treeNodes, global);
     public final Markets markets = new Markets(store, knownOrders.table, treeNodes);
+    public final PositionSweeper positionSweeper = new PositionSweeper(accounts, markets);
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
@@ -56,8 +58,21 @@ public final class ExchangeState {
         return rules;
     }
 
+    /** Returns the earliest rules version whose limits cover the ids in use. */
+    public int getMinRulesVersion() {
+        IdLimits limits = IdLimits.BEFORE_V5;
+        boolean isWithinLimits = markets.getMaxMarketId() <= limits.maxMarketId()
+                && Math.max(accounts.getMaxAccountId(), sessions.getMaxKeyId()) <= limits.maxId()
+                && sessions.getKeyCount() <= limits.maxKeyCount()
+                && sessions.getSessionCount() <= limits.maxSessionCount();
+        return isWithinLimits ? RulesVersion.OLDEST : RulesVersion.V5;
+    }
+
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
+        if (rulesVersion < getMinRulesVersion()) {
+            throw new IllegalArgumentException("the ids in use exceed the limits of rulesVersion=" + rulesVersion);
+        }
         if (rulesVersion > rules.version() && unconfirmedStep.isActive()) {
             // Under later rules a step of the wall clocks counts toward no timer.
             globalTable.prepareWrite(global);

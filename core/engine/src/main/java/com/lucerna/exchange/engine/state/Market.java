@@ -20,6 +20,9 @@ public final class Market {
     /** The untriggered orders that are deferred, and so in neither trigger index. */
     int deferredOrderCount;
 
+    /** The key of this market in the index of live times in {@link Markets}. */
+    long indexedLiveUntilMs = Long.MAX_VALUE;
+
     private final Table table;
     private final BookSide bids;
     private final BookSide asks;
@@ -86,6 +89,10 @@ public final class Market {
                         -PositionRecord.RANKING_SCORE.get(position),
                         PositionRecord.ACCOUNT_ID.get(position),
                         positionIndex);
+    }
+
+    boolean hasQueuedPositions() {
+        return !longQueue.isEmpty() || !shortQueue.isEmpty();
     }
 
     public int getMarkTicks() {
@@ -176,6 +183,11 @@ public final class Market {
 
     public long getNotional(long lots, long priceTicks) {
         return lots * priceTicks * unit;
+    }
+
+    /** Returns the notional of a position at the highest price. */
+    public long getMaxNotional(long signedLots) {
+        return getNotional(Math.abs(signedLots), MarketRecord.MAX_PRICE_TICKS.get(record));
     }
 
     /** Returns the initial margin of {@code lots >= 0} at a mark. It never falls as either argument rises. */

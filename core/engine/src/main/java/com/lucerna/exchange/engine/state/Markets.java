@@ -2,7 +2,9 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.BinomialHeap;
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -12,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The listed markets, and the versions that tell when per-account caches are out of date. */
 public final class Markets {
-
-    private static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
     public final Table table;
 
@@ -28,8 +28,11 @@ public final class Markets {
     private Market[] settlingMarkets = {};
     private int envelopeVersion = 1;
     private int fundingVersion = 1;
-    /** The last time at which every market that can have positions is live, or {@link #UNKNOWN_TIME}. */
-    private long allLiveUntilMs = UNKNOWN_TIME;
+    /** The markets whose mark or parameters have changed since their envelope was centered. */
+    private final IdSet offCenterIds;
+
+    /** The markets that can have positions, unless they stay live forever. The key is (last live time, id). */
+    private final SortedIndex marketByLiveTime;
 
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
     private long fundingScheduleStartMs;
@@ -41,6 +44,8 @@ public final class Markets {
         table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
         queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
         levelPages = new LevelPages(store, orders);
+        offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
+        marketByLiveTime = new SortedIndex(treeNodes);
     }
 
     public @Nullable Market findMarket(int marketId) {
@@ -89,7 +94,8 @@ public final class Markets {
     public void reloadParameters(Market market) {
         market.loadTiers();
         listSettlingMarkets();
-        allLiveUntilMs = UNKNOWN_TIME;
+        indexLiveTime(market);
+        offCenterIds.addId(market.id);
         renewEnvelopes();
         updateNextFundingTime();
     }
@@ -101,7 +107,7 @@ public final class Markets {
         if (wasSettling || mode == MarketMode.SETTLING) {
             listSettlingMarkets();
         }
-        allLiveUntilMs = UNKNOWN_TIME;
+        indexLiveTime(market);
     }
 
     /** Returns the markets in the mode {@code SETTLING}, by id. The caller must not modify the array. */
@@ -111,25 +117,26 @@ public final class Markets {
 
     /** Returns true only if no account has a position in a market that is not live. */
     public boolean areAllLive(long nowMs) {
-        if (allLiveUntilMs == UNKNOWN_TIME) {
-            updateAllLiveUntil();
-        }
-        return nowMs <= allLiveUntilMs;
+        return marketByLiveTime.isEmpty() || nowMs <= marketByLiveTime.getFirstMajor();
     }
 
-    private void updateAllLiveUntil() {
-        allLiveUntilMs = Long.MAX_VALUE;
-        for (Market market : listedMarkets) {
-            if (market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED)) {
-                allLiveUntilMs = Math.min(allLiveUntilMs, market.getLiveUntilMs());
-            }
+    private void indexLiveTime(Market market) {
+        boolean canHavePositions = market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
+        long liveUntilMs = canHavePositions ? market.getLiveUntilMs() : Long.MAX_VALUE;
+        if (market.indexedLiveUntilMs != Long.MAX_VALUE) {
+            marketByLiveTime.removeEntry(market.indexedLiveUntilMs, market.id);
+        }
+        market.indexedLiveUntilMs = liveUntilMs;
+        if (liveUntilMs != Long.MAX_VALUE) {
+            marketByLiveTime.addEntry(liveUntilMs, market.id, market.id);
         }
     }
 
     /** Must follow each update of the index. */
     public void setMarkTicks(Market market, int markTicks) {
-        allLiveUntilMs = UNKNOWN_TIME;
         MarketRecord.MARK_PRICE_TICKS.set(market.record, markTicks);
+        indexLiveTime(market);
+        offCenterIds.addId(market.id);
         if (markTicks < market.getMinMarkTicks() || markTicks > market.getMaxMarkTicks()) {
             renewEnvelopes();
         }
@@ -241,8 +248,8 @@ public final class Markets {
                 MarketRecord.SOURCES.get(i).timeMs().add(market.record, shiftMs);
             }
             MarketRecord.LAST_SAMPLE_SECOND.set(market.record, 0);
+            indexLiveTime(market);
         }
-        allLiveUntilMs = UNKNOWN_TIME;
     }
 
     /** Replaces the modes that rules version 2 lacks. */
@@ -271,8 +278,9 @@ public final class Markets {
     /** Centers every envelope, not only the one that was left, so that a drift of all markets invalidates once. */
     private void renewEnvelopes() {
         envelopeVersion++;
-        for (Market market : listedMarkets) {
-            market.centerEnvelope();
+        for (int marketId = 0; (marketId = offCenterIds.findIdFrom(marketId)) != IdSet.NO_ID; ) {
+            getMarket(marketId).centerEnvelope();
+            offCenterIds.removeId(marketId);
         }
     }
 }

@@ -86,8 +86,20 @@ public final class PositionRecord {
         return position + (long) side * SELL_SIDE_BLOCK.length();
     }
 
+    /** Returns a key below 2^38 that orders positions by account id, and then by market id. */
+    public static long getSortKey(long position) {
+        return ACCOUNT_ID.get(position) * (EngineLimits.MAX_MARKET_ID + 1L) + MARKET_ID.get(position);
+    }
+
     public static long getOpenLots(long position, int side) {
         return OPEN_LOTS.get(getSideBlock(position, side));
+    }
+
+    /** Voided orders count. */
+    static boolean hasOpenOrders(long position) {
+        return (ORDERS.head().get(getSideBlock(position, Sides.BUY))
+                        | ORDERS.head().get(getSideBlock(position, Sides.SELL)))
+                != 0;
     }
 
     /** Returns the order reason of the side's voided orders, or 0 if it has none. */

@@ -3,12 +3,14 @@ package com.lucerna.exchange.engine.state;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 
 /** API keys and their sessions. */
 public final class Sessions {
     public final Table keys;
+    public final IdSet keyIds;
     public final Table table;
     public final StoredResults results;
 
@@ -18,7 +20,8 @@ public final class Sessions {
 
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
-        table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_ID);
+        table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_SESSIONS);
+        keyIds = new IdSet(store, "key ids", EngineLimits.MAX_ID);
         results = new StoredResults(store);
         sessionsAddress = table.getAddress();
     }
@@ -40,6 +43,7 @@ public final class Sessions {
         KeyRecord.KEY_ID.set(key, keyId);
         KeyRecord.ACCOUNT_ID.set(key, accountId);
         KeyRecord.SCOPES.set(key, scopes);
+        keyIds.addId(keyId);
         keyCount++;
         return key;
     }

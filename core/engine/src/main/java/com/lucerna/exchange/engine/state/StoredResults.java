@@ -26,7 +26,7 @@ public final class StoredResults {
     /** Results beyond the reduced windows are added only below the reduction count, and one frame at a time. */
     private static final int MAX_RESULT_COUNT = EngineLimits.WINDOW_REDUCTION_RESULT_COUNT
             + Limits.MAX_COMMANDS_PER_FRAME
-            + EngineLimits.MAX_ID * EngineLimits.REDUCED_WINDOW_SIZE;
+            + EngineLimits.MAX_SESSIONS * EngineLimits.REDUCED_WINDOW_SIZE;
 
     private static final RecordType BLOCK_TYPE = BLOCK.createType();
 
@@ -37,7 +37,7 @@ public final class StoredResults {
 
     StoredResults(Store store) {
         // Only a session's first and last blocks have unused slots.
-        blocks = new Table(store, BLOCK, MAX_RESULT_COUNT / SLOTS_PER_BLOCK + 2 * EngineLimits.MAX_ID);
+        blocks = new Table(store, BLOCK, MAX_RESULT_COUNT / SLOTS_PER_BLOCK + 2 * EngineLimits.MAX_SESSIONS);
         blocksAddress = blocks.getAddress();
     }
 

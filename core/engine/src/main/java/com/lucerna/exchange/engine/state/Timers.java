@@ -9,7 +9,6 @@ import java.util.List;
 /** The armed dead-man and disconnect timers, in firing order. The deadlines live in positions and sessions. */
 public final class Timers {
     private static final long DISCONNECT_KEY_BIT = 1L << 40;
-    private static final int MARKET_ID_BITS = 9;
 
     private final Table positions;
     private final Table sessions;
@@ -40,8 +39,7 @@ public final class Timers {
 
     /** Replaces the position's dead-man deadline; 0 disarms the timer. */
     public void setDeadManDeadline(long position, long deadlineMs) {
-        long key = (long) PositionRecord.ACCOUNT_ID.get(position) << MARKET_ID_BITS
-                | PositionRecord.MARKET_ID.get(position);
+        long key = PositionRecord.getSortKey(position);
         if (PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) != 0) {
             ownerByDeadline.removeEntry(PositionRecord.DEAD_MAN_DEADLINE_MS.get(position), key);
         }

@@ -8,13 +8,10 @@ import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.trading.market.Funding;
 import com.lucerna.exchange.engine.trading.market.InvalidParameterException;
 import com.lucerna.exchange.engine.trading.market.MarketListing;
@@ -166,7 +163,8 @@ final class Administration {
     }
 
     private ResultCode setAccount(SetAccountDecoder command) {
-        checkField(SetAccountDecoder.accountIdId(), Accounts.isValidId(command.accountId()));
+        checkField(
+                SetAccountDecoder.accountIdId(), state.getRules().getIdLimits().isValidAccountId(command.accountId()));
         return storeLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
     }
 
@@ -187,7 +185,7 @@ final class Administration {
     }
 
     private ResultCode issueKey(IssueKeyDecoder command) {
-        checkField(IssueKeyDecoder.keyIdId(), Sessions.isValidKeyId(command.keyId()));
+        checkField(IssueKeyDecoder.keyIdId(), state.getRules().getIdLimits().isValidKeyId(command.keyId()));
         checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         if (state.sessions.findKey(command.keyId()) != NO_RECORD) {
             return ResultCode.ALREADY_EXISTS;
@@ -195,7 +193,7 @@ final class Administration {
         if (!state.accounts.hasAccount(command.accountId())) {
             return ResultCode.UNKNOWN_ACCOUNT;
         }
-        if (state.sessions.getKeyCount() >= EngineLimits.MAX_KEYS) {
+        if (state.sessions.getKeyCount() >= state.getRules().getIdLimits().maxKeyCount()) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         state.sessions.createKey(

@@ -145,6 +145,7 @@ public final class BatchExecutor {
         stepBudget.resetBudget();
         riskScan.runSlice();
         state.knownOrders.forgetClosedOrders(length);
+        state.positionSweeper.sweepSlice(length);
         events.flushRecords();
     }
 

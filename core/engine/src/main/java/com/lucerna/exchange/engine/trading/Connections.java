@@ -71,7 +71,8 @@ final class Connections {
             beginLoginOutput(login, shardId, LoginStatus.STALE_CONNECTION).connectionNumber(connectionNumber);
         } else if (session == NO_RECORD && KeyRecord.SESSION_COUNT.get(key) >= EngineLimits.MAX_SESSIONS_PER_KEY) {
             beginLoginOutput(login, shardId, LoginStatus.WRONG_SLOT);
-        } else if (session == NO_RECORD && sessions.getSessionCount() >= EngineLimits.MAX_ID) {
+        } else if (session == NO_RECORD
+                && sessions.getSessionCount() >= state.getRules().getIdLimits().maxSessionCount()) {
             beginLoginOutput(login, shardId, LoginStatus.UNAVAILABLE);
         } else {
             connectSession(login, shardId, session == NO_RECORD ? sessions.createSession(key, login.slot()) : session);

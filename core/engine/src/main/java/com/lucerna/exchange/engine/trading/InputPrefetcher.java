@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
@@ -55,7 +56,7 @@ final class InputPrefetcher {
 
     private static final Field.Int64 MESSAGE = new Field.Int64("message", 0);
     private static final Field.Int64 SESSION = new Field.Int64("session", 8);
-    /** An index slot, and later its record: a new order's position, or the order that a cancel or an amend selects. */
+    /** An account or an index slot, and later a record: a new order's position, or the order that a cancel or an amend selects. */
     private static final Field.Int64 TARGET = new Field.Int64("target", 16);
     /** Where a new or amended order would rest. */
     private static final Field.Int32 LEVEL_ID = new Field.Int32("levelId", 24);
@@ -89,7 +90,8 @@ final class InputPrefetcher {
     private final Runnable[] stages = {
         this::prefetchSessionsAndLevels,
         this::prefetchAccountsAndOrders,
-        this::prefetchPositions,
+        this::prefetchDirectories,
+        this::prefetchPositionsAndNewOrders,
         this::prefetchNeighbours,
         this::prefetchTails
     };
@@ -227,27 +229,31 @@ final class InputPrefetcher {
             results.prefetchLines(
                     session, WireFields.getConfirmedSequence(MESSAGE.get(entry)), COMMAND_COUNT.get(entry));
         }
-        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
-            long slot = accounts.getDirectorySlot(
-                    SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)), getMarketId(MESSAGE.get(entry)));
-            TARGET.set(entry, slot);
-            IndexArray.touchSlot(slot);
-        }
+
         prefetchTargets(cancels, cancelsEnd);
         prefetchTargets(amends, amendsEnd);
     }
 
-    private void prefetchPositions() {
+    private void prefetchDirectories() {
 
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
-            long position = accounts.getPositionAt(UnsafeApi.getInt(TARGET.get(entry)));
-            TARGET.set(entry, position);
-            Prefetcher.touchRecord(position);
+            long account = accounts.getAccount(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)));
+            TARGET.set(entry, account);
+            PositionDirectories.prefetchSlot(account, getMarketId(MESSAGE.get(entry)));
             markets.prefetchLevelTail(LEVEL_ID.get(entry));
         }
-        prefetchNewOrders();
         followIdChains(cancels, cancelsEnd);
         followIdChains(amends, amendsEnd);
+    }
+
+    private void prefetchPositionsAndNewOrders() {
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            long position = accounts.getPositionAt(
+                    PositionDirectories.findPositionIndex(TARGET.get(entry), getMarketId(MESSAGE.get(entry))));
+            TARGET.set(entry, position);
+            Prefetcher.touchRecord(position);
+        }
+        prefetchNewOrders();
     }
 
     /** Steps past a newer order in the same bucket. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,27 @@ class IndexesTest {
     @AfterEach
     void releaseStore() {
         store.releaseReference();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {63, 64, 2_048, 4_095, (1 << 26) - 1})
+    void idSetMatchesATreeSet(int maxId) {
+        var ids = new IdSet(store, "ids", maxId);
+        var expectedIds = new TreeSet<Integer>();
+        for (int i = 0; i < 20_000; i++) {
+            int id = random.nextInt(20) == 0 ? maxId : random.nextInt(maxId + 1) >>> random.nextInt(20);
+            int nextId = Objects.requireNonNullElse(expectedIds.ceiling(id), IdSet.NO_ID);
+            assertThat(ids.findIdFrom(id)).isEqualTo(nextId);
+            assertThat(ids.containsId(id)).isEqualTo(nextId == id);
+            assertThat(ids.findIdFrom(maxId + 1)).isEqualTo(IdSet.NO_ID);
+            if (nextId == IdSet.NO_ID || random.nextBoolean()) {
+                ids.addId(id);
+                expectedIds.add(id);
+            } else {
+                ids.removeId(nextId);
+                expectedIds.remove(nextId);
+            }
+        }
     }
 
     @Test

@@ -134,6 +134,7 @@ public final class EngineAgent implements Agent {
         slot.hasPendingWork = engine.hasPendingWork();
         slot.nextDeadlineMs = engine.getNextDeadlineMs();
         slot.depositCursor = engine.getDepositCursor();
+        slot.minRulesVersion = engine.getMinRulesVersion();
         slot.memoryBytes = engine.getMemoryBytes();
         slot.epochSchedule = engine.getEpochSchedule();
     }

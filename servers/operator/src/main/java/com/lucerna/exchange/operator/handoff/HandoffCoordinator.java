@@ -107,6 +107,11 @@ public final class HandoffCoordinator implements EpochEnder {
         if (cancelledId == state.getPlan().announcementId()) {
             return appendAbort("the administrator cancelled it");
         }
+        // COMMIT waits until SEAL is hashed, so this check also sees the final state.
+        if (state.getPlan().rulesVersion() < hasher.getEngineStatus().getMinRulesVersion()) {
+            return appendAbort("the markets, accounts, keys or sessions exceed the limits of rulesVersion="
+                    + state.getPlan().rulesVersion());
+        }
         if (state.getPhase() == HandoffPhase.SEALED) {
             return decideOutcome(state, nowNs);
         }

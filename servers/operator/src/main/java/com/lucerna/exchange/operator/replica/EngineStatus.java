@@ -14,6 +14,7 @@ public final class EngineStatus {
     private long nextDeadlineMs = Engine.NO_DEADLINE;
     private long depositCursor;
     private long memoryBytes;
+    private int minRulesVersion;
     private @Nullable EpochSchedule epochSchedule;
 
     void copyFrom(Slot slot) {
@@ -24,6 +25,7 @@ public final class EngineStatus {
         nextDeadlineMs = slot.nextDeadlineMs;
         depositCursor = slot.depositCursor;
         memoryBytes = slot.memoryBytes;
+        minRulesVersion = slot.minRulesVersion;
         epochSchedule = slot.epochSchedule;
     }
 
@@ -51,6 +53,11 @@ public final class EngineStatus {
     /** See {@link Engine#getMemoryBytes}. */
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** See {@link Engine#getMinRulesVersion}. */
+    public int getMinRulesVersion() {
+        return minRulesVersion;
     }
 
     public long getDepositCursor() {

@@ -92,7 +92,15 @@ final class Account {
     }
 
     long computeInitialMargin() {
-        return sumOverPositions(position -> computeMarketInitialMargin(position.market, Side.BUY, 0));
+        return positions.values().stream()
+                .mapToLong(position -> computeMarketInitialMargin(position.market, Side.BUY, 0))
+                .reduce(0, (sum, margin) -> Math.min(Math.addExact(sum, margin), 1L << 62));
+    }
+
+    boolean exceedsNotionalLimit() {
+        return sumOverPositions(position ->
+                        position.market.computeNotional(position.market.maxPriceTicks, Math.abs(position.lots)))
+                > 1L << 61;
     }
 
     long computeMaintenanceMargin() {

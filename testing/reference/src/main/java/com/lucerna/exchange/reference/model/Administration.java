@@ -138,7 +138,7 @@ final class Administration {
     }
 
     private void setAccount(SetAccountDecoder command) {
-        checkRange(SetAccountDecoder.accountIdId(), command.accountId(), 0, ExchangeState.MAX_ID);
+        checkRange(SetAccountDecoder.accountIdId(), command.accountId(), 0, state.getMaxId());
         setLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
     }
 
@@ -151,11 +151,11 @@ final class Administration {
     }
 
     private void issueKey(IssueKeyDecoder command) {
-        checkRange(IssueKeyDecoder.keyIdId(), command.keyId(), 1, ExchangeState.MAX_ID);
+        checkRange(IssueKeyDecoder.keyIdId(), command.keyId(), 1, state.getMaxId());
         checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         require(!state.keys.containsKey(command.keyId()), ResultCode.ALREADY_EXISTS);
         Account account = state.getAccount(command.accountId());
-        require(state.keys.size() < ExchangeState.MAX_KEYS, ResultCode.LIMIT_EXCEEDED);
+        require(state.hasRules(RulesVersion.V5) || state.keys.size() < 1_048_576, ResultCode.LIMIT_EXCEEDED);
         state.keys.put(command.keyId(), new ExchangeState.Key(command.keyId(), account, (byte)
                 command.scopes().getRaw()));
     }
@@ -225,8 +225,8 @@ final class Administration {
         state.isScanRequested = true;
     }
 
-    private static void checkRanges(MarketParameters parameters) {
-        checkRange(SetMarketDecoder.marketIdId(), parameters.marketId, 1, 256);
+    private void checkRanges(MarketParameters parameters) {
+        checkRange(SetMarketDecoder.marketIdId(), parameters.marketId, 1, state.getMaxMarketId());
         checkRange(SetMarketDecoder.tickSizeNanosId(), parameters.tickSizeNanos, 1, Long.MAX_VALUE);
         checkRange(SetMarketDecoder.lotSizeNanosId(), parameters.lotSizeNanos, 1, Long.MAX_VALUE);
         checkRange(SetMarketDecoder.maxPositionLotsId(), parameters.maxPositionLots, 1, Integer.MAX_VALUE);

@@ -18,8 +18,7 @@ import java.util.TreeSet;
 /** All state of the naive engine. */
 final class ExchangeState {
     int rulesVersion = RulesVersion.CURRENT;
-    static final int MAX_ID = (1 << 22) - 1;
-    static final int MAX_KEYS = 1 << 20;
+
     static final long BALANCE_LIMIT = 1L << 59;
 
     /** An API key. {@code scopes} holds the raw bits of the {@code Scopes} set. */
@@ -86,6 +85,14 @@ final class ExchangeState {
 
     Account ensureAccount(int accountId) {
         return accounts.computeIfAbsent(accountId, Account::new);
+    }
+
+    int getMaxId() {
+        return hasRules(RulesVersion.V5) ? 67_108_863 : 4_194_303;
+    }
+
+    int getMaxMarketId() {
+        return hasRules(RulesVersion.V5) ? 2_048 : 256;
     }
 
     Account getAccount(int accountId) {

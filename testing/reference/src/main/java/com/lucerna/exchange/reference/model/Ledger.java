@@ -33,7 +33,7 @@ final class Ledger {
         if (!Arithmetic.isInRange(amount, 1, ExchangeState.BALANCE_LIMIT - state.depositedTotal)) {
             return;
         }
-        Account account = Arithmetic.isInRange(deposit.accountId(), 0, ExchangeState.MAX_ID)
+        Account account = Arithmetic.isInRange(deposit.accountId(), 0, state.getMaxId())
                 ? state.ensureAccount(deposit.accountId())
                 : state.fund;
         state.depositedTotal += amount;
@@ -56,6 +56,13 @@ final class Ledger {
                                 state.solvency.computeWithdrawable(account),
                                 state.depositedTotal - state.withdrawnTotal),
                 ResultCode.INSUFFICIENT_FUNDS);
+        require(
+                account.withdrawnTotal > 0
+                        || state.accounts.values().stream()
+                                        .filter(other -> other.withdrawnTotal > 0)
+                                        .count()
+                                < 4_194_304,
+                ResultCode.LIMIT_EXCEEDED);
         state.withdrawnTotal += amount;
         account.withdrawnTotal += amount;
         changeBalance(account, 0, BalanceReason.WITHDRAWAL, -amount);

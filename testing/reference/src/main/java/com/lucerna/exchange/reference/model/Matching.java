@@ -273,6 +273,7 @@ final class Matching {
         }
         return hasCollateral
                 && Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
+                && !filled.exceedsNotionalLimit()
                 && Math.abs(filled.getPosition(market).lots) <= market.parameters.maxPositionLots;
     }
 

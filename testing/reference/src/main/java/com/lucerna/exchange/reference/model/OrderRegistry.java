@@ -127,7 +127,7 @@ final class OrderRegistry {
         Stream<Order> voidedOrders = state.openOrders.values().stream()
                 .filter(order -> order.isVoided && !order.isExpired(state.earliestMs))
                 .sorted(Comparator.<Order>comparingInt(order -> state.hasRules(RulesVersion.V4)
-                                ? Math.floorMod(order.market.id - state.removalCursor - 1, 256)
+                                ? Math.floorMod(order.market.id - state.removalCursor - 1, state.getMaxMarketId())
                                 : 0)
                         .thenComparingInt(order -> order.account.id)
                         .thenComparingInt(order -> order.market.id)

@@ -18,7 +18,7 @@ import java.util.Set;
 
 /** Derives the index, the mark and the funding rate. */
 final class Pricing {
-    private static final int MAX_REPORT_ENTRIES = 256;
+
     private static final int MAX_SOURCES = 16;
     private static final int V2_IMPACT_LEVELS = 16;
     private static final long MAX_PREMIUM_PPB = 100_000_000;
@@ -37,7 +37,7 @@ final class Pricing {
 
     Outcome reportPrices(int keyId, ReportPricesDecoder command) {
         ReportPricesDecoder.PricesDecoder prices = command.prices();
-        require(prices.count() <= MAX_REPORT_ENTRIES, ResultCode.MALFORMED);
+        require(prices.count() <= state.getMaxMarketId(), ResultCode.MALFORMED);
         ResultCode code = ResultCode.OK;
         int appliedCount = 0;
         for (ReportPricesDecoder.PricesDecoder entry : prices) {

@@ -308,7 +308,7 @@ final class QueryReplies {
                 .epochLengthMs(state.epochLengthMs)
                 .adminSequence(state.adminSequence)
                 .nextAccountId(IntStream.iterate(state.accounts.lastKey() + 1, id -> id - 1)
-                        .filter(id -> id <= ExchangeState.MAX_ID && !state.accounts.containsKey(id))
+                        .filter(id -> id <= state.getMaxId() && !state.accounts.containsKey(id))
                         .findFirst()
                         .orElseThrow());
     }

@@ -65,7 +65,7 @@ final class Sessions {
             refuseLogin(shardId, login, LoginStatus.STALE_CONNECTION, session.connectionNumber);
         } else if (isNew && keySessions.size() == MAX_SESSIONS_PER_KEY) {
             refuseLogin(shardId, login, LoginStatus.WRONG_SLOT, 0);
-        } else if (session.id > ExchangeState.MAX_ID) {
+        } else if (session.id > (state.hasRules(RulesVersion.V5) ? 16_777_215 : 4_194_303)) {
             refuseLogin(shardId, login, LoginStatus.UNAVAILABLE, 0);
         } else {
             if (isNew) {

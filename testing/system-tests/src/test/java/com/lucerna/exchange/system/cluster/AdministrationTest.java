@@ -161,8 +161,8 @@ final class AdministrationTest {
 
     @Test
     void createsAccountsAfterTheLastIdIsTaken() {
-        exchange.administer(new AdminCommands().setAccount(4_194_303, 0, 0));
-        assertThat(runCommand("admin create-account").expectSuccess()).startsWith("account=4194302 ");
+        exchange.administer(new AdminCommands().setAccount(67_108_863, 0, 0));
+        assertThat(runCommand("admin create-account").expectSuccess()).startsWith("account=67108862 ");
     }
 
     @Test

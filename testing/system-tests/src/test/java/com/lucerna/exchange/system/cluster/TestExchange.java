@@ -140,7 +140,7 @@ public final class TestExchange implements AutoCloseable {
         return nextAccountId++;
     }
 
-    static MarketParameters createMarket(int marketId, String symbol, long fundingIntervalMs) {
+    public static MarketParameters createMarket(int marketId, String symbol, long fundingIntervalMs) {
         return new MarketParameters(
                 marketId,
                 symbol,

@@ -139,7 +139,9 @@ public final class Ledger {
             return;
         }
         long account = accounts.claimAccount(
-                Accounts.isValidId(deposit.accountId()) ? deposit.accountId() : Limits.INSURANCE_ACCOUNT_ID);
+                state.getRules().getIdLimits().isValidAccountId(deposit.accountId())
+                        ? deposit.accountId()
+                        : Limits.INSURANCE_ACCOUNT_ID);
         accounts.addCash(account, amount);
         AccountRecord.DEPOSITED_TOTAL.add(account, amount);
         GlobalRecord.DEPOSITED_TOTAL.add(state.global, amount);
@@ -173,6 +175,9 @@ public final class Ledger {
                 GlobalRecord.DEPOSITED_TOTAL.get(state.global) - GlobalRecord.WITHDRAWN_TOTAL.get(state.global);
         if (amount > Math.min(vaultCash, margin.computeWithdrawable(account, margin.computeInitialMargin(account)))) {
             return ResultCode.INSUFFICIENT_FUNDS;
+        }
+        if (AccountRecord.WITHDRAWN_TOTAL.get(account) == 0 && !accounts.tryAddWithdrawingAccount()) {
+            return ResultCode.LIMIT_EXCEEDED;
         }
         accounts.addCash(account, -amount);
         result.setValue(AccountRecord.WITHDRAWN_TOTAL.add(account, amount));

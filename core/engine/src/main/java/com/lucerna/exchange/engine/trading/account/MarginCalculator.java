@@ -34,7 +34,7 @@ public final class MarginCalculator {
     private final Accounts accounts;
     private final Markets markets;
 
-    private final long[] exposedPositions = new long[EngineLimits.MAX_MARKET_ID + 1];
+    private final int[] positionIndexes = Accounts.createPositionList();
 
     public MarginCalculator(ExchangeState state) {
         this.state = state;
@@ -51,25 +51,24 @@ public final class MarginCalculator {
                 : Arithmetic.scalePpbUp(PositionRecord.LOTS.get(position) * market.unit, indexChange);
     }
 
-    /** Starts loading what {@link #evaluateAccount} and {@link #computeInitialMargin} read. */
+    /** Starts loading what {@link #evaluateAccount} reads. */
     public void prefetchPositions(long account) {
-        accounts.prefetchPositions(AccountRecord.ACCOUNT_ID.get(account), markets.getListedMarkets());
+        accounts.prefetchDirectory(account);
         accounts.prefetchNonzeroPositions(account);
     }
 
     /** Computes the exact values in O(nonzero positions), and renews the account's bounds of them. */
     public void evaluateAccount(long account) {
-        int accountId = AccountRecord.ACCOUNT_ID.get(account);
         equity = AccountRecord.CASH.get(account);
         maintenanceMargin = 0;
         grossNotional = 0;
         owedFunding = 0;
         AccountRecord.MIN_POSITION_VALUE.set(account, 0);
         AccountRecord.MAX_MAINTENANCE_MARGIN.set(account, 0);
-        for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
-            Market market = markets.getMarket(marketId);
-            long position = accounts.getPosition(accountId, marketId);
+        AccountRecord.MAX_GROSS_NOTIONAL.set(account, 0);
+        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
+            long position = accounts.getNonzeroPosition(account, rank);
+            Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
             int lots = PositionRecord.LOTS.get(position);
             long notional = market.getNotional(lots, market.getMarkTicks());
             equity += notional - PositionRecord.COST.get(position);
@@ -89,22 +88,23 @@ public final class MarginCalculator {
         int adverseMarkTicks = lots > 0 ? market.getMinMarkTicks() : market.getMaxMarkTicks();
         long minValue = market.getNotional(lots, adverseMarkTicks) - PositionRecord.COST.get(position);
         AccountRecord.MIN_POSITION_VALUE.add(account, factor * minValue);
+        AccountRecord.MAX_GROSS_NOTIONAL.add(account, factor * market.getMaxNotional(lots));
         AccountRecord.MAX_MAINTENANCE_MARGIN.add(
                 account, factor * market.computeMaintenanceMargin(lots, market.getMaxMarkTicks()));
     }
 
-    /** Returns the exact initial margin in O(markets), and renews the account's bound of it. */
+    /** Returns the exact initial margin in O(position records), and renews the account's bound of it. */
     public long computeInitialMargin(long account) {
-        int accountId = AccountRecord.ACCOUNT_ID.get(account);
         long initialMargin = 0;
         long maxInitialMargin = 0;
-        for (int i = 0, count = collectExposedPositions(accountId); i < count; i++) {
-            long position = exposedPositions[i];
+        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
             Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
             long exposureLots = getExposureLots(position, Sides.BUY, 0);
             PositionRecord.RESERVED_LOTS.set(position, exposureLots);
-            initialMargin += market.computeMargin(exposureLots, market.getMarkTicks());
-            maxInitialMargin += market.computeMargin(exposureLots, market.getMaxMarkTicks());
+            initialMargin = addMargin(initialMargin, market.computeMargin(exposureLots, market.getMarkTicks()));
+            maxInitialMargin =
+                    addMargin(maxInitialMargin, market.computeMargin(exposureLots, market.getMaxMarkTicks()));
         }
         AccountRecord.MAX_INITIAL_MARGIN.set(account, maxInitialMargin);
         AccountRecord.INITIAL_MARGIN_BOUND_VERSION.set(account, markets.getEnvelopeVersion());
@@ -189,6 +189,11 @@ public final class MarginCalculator {
         int markTicks = market.getMarkTicks();
         long newPositionMargin = market.computeMaintenanceMargin(newLots, markTicks);
         long minEquity = getMinEquity(account) + pendingEquity + equityChange;
+        // getMinEquity has renewed the account's bounds.
+        long addedNotional = market.getMaxNotional(newLots) - market.getMaxNotional(storedLots);
+        if (AccountRecord.MAX_GROSS_NOTIONAL.get(account) + addedNotional > EngineLimits.MAX_ACCOUNT_NOTIONAL) {
+            return false;
+        }
         boolean needsFullCollateral =
                 !markets.areAllLive(state.getSteadyMs()) && state.getRules().requiresNonLiveCollateral();
         if (!needsFullCollateral
@@ -302,25 +307,13 @@ public final class MarginCalculator {
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());
     }
 
-    /** Lists the positions that have or have reserved an exposure. It has no branch, so that the cache misses overlap. */
-    private int collectExposedPositions(int accountId) {
-        int count = 0;
-        for (int marketId = 1, maxMarketId = markets.getMaxMarketId(); marketId <= maxMarketId; marketId++) {
-            long position = accounts.getPosition(accountId, marketId);
-            long usedBits = PositionRecord.LOTS.get(position)
-                    | PositionRecord.RESERVED_LOTS.get(position)
-                    | PositionRecord.getOpenLots(position, Sides.BUY)
-                    | PositionRecord.getOpenLots(position, Sides.SELL);
-            exposedPositions[count] = position;
-            count += (int) ((usedBits | -usedBits) >>> 63);
-        }
-        return count;
+    private static long addMargin(long initialMargin, long addedMargin) {
+        return Math.min(initialMargin + addedMargin, EngineLimits.MAX_INITIAL_MARGIN);
     }
 
     private long getMinEquity(long account) {
         if (AccountRecord.EQUITY_BOUNDS_VERSION.get(account) != markets.getEnvelopeVersion()) {
-            accounts.prefetchDirectory(account);
-            accounts.prefetchNonzeroPositions(account);
+            prefetchPositions(account);
             evaluateAccount(account);
         }
         return AccountRecord.CASH.get(account) + AccountRecord.MIN_POSITION_VALUE.get(account);
@@ -330,9 +323,10 @@ public final class MarginCalculator {
         long reservedLots = PositionRecord.RESERVED_LOTS.get(position);
         if (exposureLots > reservedLots) {
             int markTicks = market.getMaxMarkTicks();
-            AccountRecord.MAX_INITIAL_MARGIN.add(
-                    account,
-                    market.computeMargin(exposureLots, markTicks) - market.computeMargin(reservedLots, markTicks));
+            long addedMargin =
+                    market.computeMargin(exposureLots, markTicks) - market.computeMargin(reservedLots, markTicks);
+            AccountRecord.MAX_INITIAL_MARGIN.set(
+                    account, addMargin(AccountRecord.MAX_INITIAL_MARGIN.get(account), addedMargin));
             PositionRecord.RESERVED_LOTS.set(position, exposureLots);
         }
     }

@@ -116,8 +116,12 @@ public final class MarketListing {
                                 other.id != marketId && Arrays.equals(symbol, MarketRecord.SYMBOL.get(other.record)));
     }
 
-    private static void checkRanges(SetMarketDecoder command) {
-        checkRange(SetMarketDecoder.marketIdId(), command.marketId(), 1, EngineLimits.MAX_MARKET_ID);
+    private void checkRanges(SetMarketDecoder command) {
+        checkRange(
+                SetMarketDecoder.marketIdId(),
+                command.marketId(),
+                1,
+                state.getRules().getIdLimits().maxMarketId());
         checkRange(SetMarketDecoder.tickSizeNanosId(), command.tickSizeNanos(), 1, Long.MAX_VALUE);
         checkRange(SetMarketDecoder.lotSizeNanosId(), command.lotSizeNanos(), 1, Long.MAX_VALUE);
         checkRange(SetMarketDecoder.maxPositionLotsId(), command.maxPositionLots(), 1, Integer.MAX_VALUE);

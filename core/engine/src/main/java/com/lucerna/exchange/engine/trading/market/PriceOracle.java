@@ -42,7 +42,7 @@ public final class PriceOracle {
 
     public ResultCode reportPrices(int keyId, ReportPricesDecoder report, CommandResult result) {
         ReportPricesDecoder.PricesDecoder prices = report.prices();
-        if (prices.count() > EngineLimits.MAX_MARKET_ID) {
+        if (prices.count() > state.getRules().getIdLimits().maxMarketId()) {
             return ResultCode.MALFORMED;
         }
         ResultCode code = ResultCode.OK;

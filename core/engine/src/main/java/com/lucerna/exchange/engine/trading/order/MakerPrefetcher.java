@@ -5,7 +5,6 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.BookSide;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OpenOrders;
@@ -14,7 +13,8 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 
 /** Walks the first orders of the books that aggressive orders will trade with, and loads what their fills need. */
 public final class MakerPrefetcher {
-    private static final int BOOK_COUNT = 2 * (EngineLimits.MAX_MARKET_ID + 1);
+    /** Further takers get no walk. */
+    private static final int MAX_TAKER_COUNT = 512;
 
     private final Markets markets;
     private final OpenOrders openOrders;
@@ -27,8 +27,8 @@ public final class MakerPrefetcher {
 
     private final long[] remainingLots;
 
-    /** The takers of one book share a walk. An entry may be left over from an earlier window. */
-    private final int[] takerIndexByBookId = new int[BOOK_COUNT];
+    /** The takers of one book share a walk. An entry may belong to another book or an earlier window. */
+    private final int[] takerIndexByBookId = new int[MAX_TAKER_COUNT];
 
     private int takerCount;
 
@@ -37,19 +37,22 @@ public final class MakerPrefetcher {
         openOrders = state.openOrders;
         orderById = state.knownOrders.orderById;
         ordersAddress = state.knownOrders.table.getAddress();
-        books = new BookSide[BOOK_COUNT];
-        makers = new long[BOOK_COUNT];
-        remainingLots = new long[BOOK_COUNT];
+        books = new BookSide[MAX_TAKER_COUNT];
+        makers = new long[MAX_TAKER_COUNT];
+        remainingLots = new long[MAX_TAKER_COUNT];
     }
 
     public void addTaker(BookSide oppositeBook, int lots, long position) {
         PositionRecord.prefetchBothLines(position);
-        int earlierIndex = takerIndexByBookId[oppositeBook.getId()];
+        int earlierIndex = takerIndexByBookId[oppositeBook.getId() % MAX_TAKER_COUNT];
         if (earlierIndex < takerCount && books[earlierIndex].getId() == oppositeBook.getId()) {
             remainingLots[earlierIndex] += lots;
             return;
         }
-        takerIndexByBookId[oppositeBook.getId()] = takerCount;
+        if (takerCount == MAX_TAKER_COUNT) {
+            return;
+        }
+        takerIndexByBookId[oppositeBook.getId() % MAX_TAKER_COUNT] = takerCount;
         books[takerCount] = oppositeBook;
         makers[takerCount] = NO_RECORD;
         remainingLots[takerCount++] = lots;

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.engine.trading.order;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
-import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
@@ -12,7 +11,6 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
-import java.util.Objects;
 
 /** Mass cancels by command, by dead-man switch and on disconnect. */
 public final class MassCancels {
@@ -30,11 +28,10 @@ public final class MassCancels {
     }
 
     public ResultCode cancelOrders(int accountId, MassCancelDecoder command) {
-        Market[] markets = state.markets.selectMarkets(command.marketId());
-        if (markets == null) {
+        if (state.markets.selectMarkets(command.marketId()) == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        result.setValue(remover.voidOrders(accountId, markets, command.side(), OrderReason.MASS_CANCEL));
+        result.setValue(remover.voidOrders(accountId, command.marketId(), command.side(), OrderReason.MASS_CANCEL));
         return ResultCode.OK;
     }
 
@@ -66,10 +63,12 @@ public final class MassCancels {
                 }
             } else if (!state.unconfirmedStep.trySuspendOrders(owner)) {
                 timers.setDeadManDeadline(owner, 0);
-                Market[] markets =
-                        Objects.requireNonNull(state.markets.selectMarkets(PositionRecord.MARKET_ID.get(owner)));
+
                 remover.voidOrders(
-                        PositionRecord.ACCOUNT_ID.get(owner), markets, SideFilter.BOTH, OrderReason.DEAD_MAN_SWITCH);
+                        PositionRecord.ACCOUNT_ID.get(owner),
+                        PositionRecord.MARKET_ID.get(owner),
+                        SideFilter.BOTH,
+                        OrderReason.DEAD_MAN_SWITCH);
             }
         }
     }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading.order;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
@@ -31,6 +32,7 @@ public final class OrderRemover {
     private final CommandResult result;
 
     private final RemovalPrefetcher prefetcher;
+    private final int[] positionIndexes = Accounts.createPositionList();
 
     public OrderRemover(ExchangeState state, EventWriter events, CommandResult result) {
         this.state = state;
@@ -75,26 +77,31 @@ public final class OrderRemover {
         }
     }
 
-    /** Returns the number of orders that it voided. */
-    public long voidOrders(int accountId, Market[] markets, SideFilter sides, OrderReason reason) {
-        if (AccountRecord.OPEN_ORDER_COUNT.get(state.accounts.getAccount(accountId)) == 0) {
+    /** Voids the account's orders in one market, or in all for {@code marketId} 0, and returns their number. */
+    public long voidOrders(int accountId, int marketId, SideFilter sides, OrderReason reason) {
+        long account = state.accounts.getAccount(accountId);
+        if (AccountRecord.OPEN_ORDER_COUNT.get(account) == 0) {
             return 0;
         }
-        state.accounts.prefetchPositions(accountId, markets);
-        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(global);
+        if (marketId != 0) {
+            return voidPositionOrders(state.accounts.getPosition(accountId, marketId), sides, reason);
+        }
         long orderCount = 0;
-        for (Market market : markets) {
-            long position = state.accounts.getPosition(accountId, market.id);
-            orderCount +=
-                    sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, lastOrderId);
-            orderCount +=
-                    sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, lastOrderId);
+        for (int i = 0, count = state.accounts.listPositions(account, positionIndexes); i < count; i++) {
+            orderCount += voidPositionOrders(state.accounts.getPositionAt(positionIndexes[i]), sides, reason);
         }
         return orderCount;
     }
 
+    /** Returns the number of orders that it voided. */
+    public int voidPositionOrders(long position, SideFilter sides, OrderReason reason) {
+        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(global);
+        return (sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, lastOrderId))
+                + (sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, lastOrderId));
+    }
+
     public void voidAllOrders(int accountId, OrderReason reason) {
-        voidOrders(accountId, state.markets.getListedMarkets(), SideFilter.BOTH, reason);
+        voidOrders(accountId, 0, SideFilter.BOTH, reason);
     }
 
     public boolean hasDueRemovals() {

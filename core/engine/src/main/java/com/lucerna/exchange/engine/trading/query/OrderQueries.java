@@ -39,6 +39,7 @@ final class OrderQueries {
     private final Table orders;
     private final InputBuffer input;
     private final ReplyWriter reply;
+    private final AccountMarkets accountMarkets;
     private final UnsafeBuffer cursor = new UnsafeBuffer(new byte[CURSOR_LENGTH]);
     private final UnsafeBuffer clientOrderId = new UnsafeBuffer(0, 0);
     private final long[] rowOrders = new long[MAX_ROW_COUNT];
@@ -50,6 +51,7 @@ final class OrderQueries {
         this.state = state;
         this.input = input;
         this.reply = reply;
+        accountMarkets = new AccountMarkets(state);
         orders = state.knownOrders.table;
     }
 
@@ -73,14 +75,16 @@ final class OrderQueries {
         if (!state.accounts.hasAccount(accountId)) {
             return reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
         }
-        Market[] markets = state.markets.selectMarkets(query.marketId());
+        Market[] markets = query.marketId() == 0
+                ? accountMarkets.listMarkets(accountId)
+                : state.markets.selectMarkets(query.marketId());
         if (markets == null) {
             return reply.writeError(ResultCode.UNKNOWN_MARKET);
         }
         int cursorListKey = cursor.getChar(0, ByteOrder.LITTLE_ENDIAN) << Byte.SIZE | cursorSide;
         long cursorOrderId = cursor.getLong(CURSOR_ORDER_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
         int rowLimit = ReplyWriter.selectRowLimit(query.maxCount(), MAX_ROW_COUNT);
-        state.accounts.prefetchPositions(accountId, markets);
+
         prefetchLists(accountId, markets, cursorListKey >>> Byte.SIZE, rowLimit);
         rowCount = 0;
         for (int i = 0; i < 2 * markets.length && rowCount < rowLimit; i++) {

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.query;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
@@ -25,7 +24,7 @@ final class SummaryQueries {
     private final Accounts accounts;
     private final ReplyWriter reply;
     private final MarginCalculator margin;
-    private final long[] shownPositions = new long[EngineLimits.MAX_MARKET_ID];
+    private final AccountMarkets accountMarkets;
     private final AccountReplyEncoder accountReply = new AccountReplyEncoder();
     private final MarketsReplyEncoder marketsReply = new MarketsReplyEncoder();
     private final ExchangeReplyEncoder exchangeReply = new ExchangeReplyEncoder();
@@ -33,6 +32,7 @@ final class SummaryQueries {
     SummaryQueries(ExchangeState state, ReplyWriter reply) {
         this.state = state;
         this.reply = reply;
+        accountMarkets = new AccountMarkets(state);
         accounts = state.accounts;
         margin = new MarginCalculator(state);
     }
@@ -40,9 +40,11 @@ final class SummaryQueries {
     MessageEncoderFlyweight describeAccount(int accountId) {
         long account = accounts.getAccount(accountId);
         margin.prefetchPositions(account);
+        Market[] markets = accountMarkets.listMarkets(accountId);
+        long[] shownPositions = new long[markets.length];
         int shownCount = 0;
         int openOrderCount = 0;
-        for (Market market : state.markets.getListedMarkets()) {
+        for (Market market : markets) {
             long position = accounts.getPosition(accountId, market.id);
             openOrderCount += PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, Sides.BUY))
                     + PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, Sides.SELL));
@@ -135,7 +137,8 @@ final class SummaryQueries {
 
     /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
     private int findNextAccountId() {
-        int accountId = Math.min(accounts.getMaxAccountId() + 1, EngineLimits.MAX_ID);
+        int accountId = Math.min(
+                accounts.getMaxAccountId() + 1, state.getRules().getIdLimits().maxId());
         while (accounts.hasAccount(accountId)) {
             accountId--;
         }

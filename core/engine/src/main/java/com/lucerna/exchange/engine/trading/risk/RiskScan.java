@@ -23,6 +23,7 @@ import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.market.MarketModes;
 import com.lucerna.exchange.engine.trading.order.OrderRemover;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 
@@ -53,6 +54,7 @@ public final class RiskScan {
     private final Haircut haircut;
     private final MarketModes modes;
     private final ScanPrefetcher prefetcher;
+    private final int[] positionIndexes = Accounts.createPositionList();
     private int budget;
 
     public RiskScan(
@@ -214,15 +216,20 @@ public final class RiskScan {
 
     /** Voids the account's orders in the settling markets, and returns its first position there, or no record. */
     private long leaveSettlingMarkets(long account) {
-        int accountId = AccountRecord.ACCOUNT_ID.get(account);
-        remover.voidOrders(accountId, state.markets.getSettlingMarkets(), SideFilter.BOTH, OrderReason.DELISTING);
-        for (Market market : state.markets.getSettlingMarkets()) {
-            long position = accounts.getPosition(accountId, market.id);
-            if (PositionRecord.LOTS.get(position) != 0) {
-                return position;
+        long firstPosition = Table.NO_RECORD;
+        int firstMarketId = Integer.MAX_VALUE;
+        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            int marketId = PositionRecord.MARKET_ID.get(position);
+            if (state.markets.getMarket(marketId).hasMode(MarketMode.SETTLING)) {
+                remover.voidPositionOrders(position, SideFilter.BOTH, OrderReason.DELISTING);
+                if (PositionRecord.LOTS.get(position) != 0 && marketId < firstMarketId) {
+                    firstPosition = position;
+                    firstMarketId = marketId;
+                }
             }
         }
-        return Table.NO_RECORD;
+        return firstPosition;
     }
 
     /** Takes the cost of an order from the budget, and returns whether the order was blocked. */

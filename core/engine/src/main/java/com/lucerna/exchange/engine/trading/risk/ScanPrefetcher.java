@@ -1,9 +1,7 @@
 package com.lucerna.exchange.engine.trading.risk;
 
-import com.lucerna.exchange.engine.memory.IndexArray;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Markets;
@@ -11,7 +9,6 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.order.MakerPrefetcher;
-import org.agrona.UnsafeApi;
 
 /** Loads the positions that the risk scan is about to evaluate, for a group of accounts at a time. */
 final class ScanPrefetcher {
@@ -24,7 +21,7 @@ final class ScanPrefetcher {
     private final MakerPrefetcher makers;
     private final MarginCalculator margin;
 
-    private final long[] directorySlots = new long[GROUP_POSITION_COUNT + EngineLimits.MAX_MARKET_ID];
+    private final long[] groupAccounts = new long[GROUP_ACCOUNT_COUNT];
     private int firstAccountId;
     private int endAccountId;
 
@@ -45,39 +42,35 @@ final class ScanPrefetcher {
 
     private void prefetchGroup(int accountId, boolean isRanking) {
         int maxAccountId = Math.min(accountId + GROUP_ACCOUNT_COUNT - 1, accounts.getMaxAccountId());
-        int slotCount = 0;
+        int accountCount = 0;
+        int positionCount = 0;
         for (endAccountId = accountId;
-                endAccountId <= maxAccountId && slotCount < GROUP_POSITION_COUNT;
+                endAccountId <= maxAccountId && positionCount < GROUP_POSITION_COUNT;
                 endAccountId++) {
             long account = accounts.getAccount(endAccountId);
-            if (AccountRecord.POSITION_COUNT.get(account) == 0 || (!isRanking && margin.hasSafeBounds(account))) {
-                continue;
-            }
-            for (int marketId = 0;
-                    (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
-                directorySlots[slotCount] = accounts.getDirectorySlot(endAccountId, marketId);
-                IndexArray.touchSlot(directorySlots[slotCount++]);
+            if (AccountRecord.POSITION_COUNT.get(account) > 0 && (isRanking || !margin.hasSafeBounds(account))) {
+                positionCount += AccountRecord.POSITION_COUNT.get(account);
+                groupAccounts[accountCount++] = account;
+                accounts.prefetchDirectory(account);
             }
         }
-        for (int i = 0; i < slotCount; i++) {
-            PositionRecord.prefetchBothLines(accounts.getPositionAt(UnsafeApi.getInt(directorySlots[i])));
+        for (int i = 0; i < accountCount; i++) {
+            accounts.prefetchNonzeroPositions(groupAccounts[i]);
         }
         if (!isRanking) {
-            prefetchMakers(slotCount);
+            prefetchMakers(accountCount);
         }
     }
 
     /** Walks the books in which bankrupt accounts will close all of their positions. */
-    private void prefetchMakers(int slotCount) {
-        int accountId = 0;
-        boolean isBankrupt = false;
-        for (int i = 0; i < slotCount; i++) {
-            long position = accounts.getPositionAt(UnsafeApi.getInt(directorySlots[i]));
-            if (PositionRecord.ACCOUNT_ID.get(position) != accountId) {
-                accountId = PositionRecord.ACCOUNT_ID.get(position);
-                isBankrupt = !margin.meetsMaintenanceMargin(accounts.getAccount(accountId)) && margin.equity < 0;
+    private void prefetchMakers(int accountCount) {
+        for (int i = 0; i < accountCount; i++) {
+            long account = groupAccounts[i];
+            if (margin.meetsMaintenanceMargin(account) || margin.equity >= 0) {
+                continue;
             }
-            if (isBankrupt) {
+            for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
+                long position = accounts.getNonzeroPosition(account, rank);
                 int lots = PositionRecord.LOTS.get(position);
                 Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
                 makers.addTaker(market.getBook(Sides.getPositionSide(lots)), Math.abs(lots), position);

@@ -1,0 +1,56 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.registry.journal.JournaledTables;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+
+/**
+ * Keeps every deposit within the account ids of the rules that may credit it, since the engine gives any other deposit to
+ * the insurance fund. The caller holds a transaction.
+ */
+final class AccountIdLimit {
+    private static final int LARGE_ID_RULES_VERSION = 5;
+    private static final int MAX_SMALL_ID = (1 << 22) - 1;
+
+    private final JournaledTables tables;
+    private final ClusterTable clusters;
+    private final CheckpointTable checkpoints;
+
+    AccountIdLimit(JournaledTables tables, ClusterTable clusters, CheckpointTable checkpoints) {
+        this.tables = tables;
+        this.clusters = clusters;
+        this.checkpoints = checkpoints;
+    }
+
+    void checkDeposit(int accountId) {
+        if (accountId > MAX_SMALL_ID && accountId <= Ledger.MAX_ACCOUNT_ID && !allowsLargeIds()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST,
+                    "accountId=" + accountId + " exceeds " + MAX_SMALL_ID + ", which is the limit unless the latest "
+                            + "checkpoint and any pending handoff have rulesVersion>=" + LARGE_ID_RULES_VERSION);
+        }
+    }
+
+    void checkAnnouncement(Announcement announcement) {
+        if (announcement.rulesVersion() < LARGE_ID_RULES_VERSION
+                && tables.queryLong("SELECT max(account_id) FROM deposits") > MAX_SMALL_ID) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST,
+                    "an account id above " + MAX_SMALL_ID + " has a deposit, which exceeds the limits of rulesVersion="
+                            + announcement.rulesVersion());
+        }
+    }
+
+    private boolean allowsLargeIds() {
+        int registeredVersion = checkpoints
+                .findCheckpoint(checkpoints.getLatestEpoch())
+                .map(certificate -> certificate.checkpoint().rulesVersion())
+                .orElse(0);
+        int pendingVersion = clusters.getHistory()
+                .findPending()
+                .map(record -> record.announcement().rulesVersion())
+                .orElse(registeredVersion);
+        return Math.min(registeredVersion, pendingVersion) >= LARGE_ID_RULES_VERSION;
+    }
+}
