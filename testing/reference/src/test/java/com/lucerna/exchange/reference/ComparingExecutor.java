@@ -1,5 +1,7 @@
 package com.lucerna.exchange.reference;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import com.lucerna.exchange.engine.factory.EngineInspector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.FrozenState;
@@ -22,10 +24,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Runs the reference engine, the production engine, and a production twin that keeps restoring from its snapshots, and
- * fails at the first difference between them.
+ * fails at the first difference between them, or the first violated invariant of the production state.
  */
 final class ComparingExecutor implements BatchExecutor {
     private static final int CONTEXT_RECORDS = 6;
+ private static final int SWEEP_INTERVAL_BATCHES = 3;
 
     private final BatchExecutor reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
     private final ProductionExecutor production = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
@@ -49,14 +52,16 @@ final class ComparingExecutor implements BatchExecutor {
                 throw new AssertionError(
                         context + describeDifference(expected, actual) + "\ninputs:" + describeList(inputs));
             }
-            assertThat(executor.hasPendingWork())
+            assertThatCode(() -> EngineInspector.checkInvariants(executor.getEngine())).as("invariants of %s", context).doesNotThrowAnyException();
+ assertThat(executor.hasPendingWork())
                     .as("hasPendingWork of %s", context)
                     .isEqualTo(reference.hasPendingWork());
             assertThat(executor.getNextDeadlineMs())
                     .as("nextDeadlineMs of %s", context)
                     .isEqualTo(reference.getNextDeadlineMs());
         }
-        if (position % restoreIntervalBatches == 0) {
+        if (position % SWEEP_INTERVAL_BATCHES == 0) { EngineInspector.sweepPositions(production.getEngine()); }
+ if (position % restoreIntervalBatches == 0) {
             compareFrozenState();
             expectedChunks = twin.restoreFromSnapshot();
             frozenState = production.getEngine().freeze();

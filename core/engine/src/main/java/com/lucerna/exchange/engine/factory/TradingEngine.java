@@ -179,7 +179,12 @@ final class TradingEngine implements Engine {
         }
     }
 
-    /** Turns a use after close into an exception instead of an access to unmapped memory. */
+    ExchangeState getState() {
+ checkOpen();
+ return state;
+ }
+
+ /** Turns a use after close into an exception instead of an access to unmapped memory. */
     private void checkOpen() {
         if (isClosed) {
             throw new IllegalStateException("the engine is closed");

@@ -42,7 +42,7 @@ public final class AccountRecord {
 
     public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
     /** Derived. */
-    static final Field.Int32 POSITION_RECORD_COUNT = LAYOUT.addInt32("positionRecordCount");
+    public static final Field.Int32 POSITION_RECORD_COUNT = LAYOUT.addInt32("positionRecordCount");
 
     public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
     public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");

@@ -1,0 +1,222 @@
+package com.lucerna.exchange.engine.snapshot;
+
+import com.lucerna.exchange.engine.StateAudit;
+import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.PositionDirectories;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+/**
+ * Recomputes everything that is derived in a live state, in time that is linear in its size. Tests call it between batches,
+ * and an operator never does. An overflow in a sum throws {@link ArithmeticException}.
+ */
+public final class InvariantChecker {
+    private final ExchangeState state;
+    private final Accounts accounts;
+    private final StateAuditor auditor = new StateAuditor();
+    private final int[] positionIndexes = Accounts.createPositionList();
+    private long positionRecordCount;
+    private long openOrderCount;
+    private long restingOrderCount;
+
+    private InvariantChecker(ExchangeState state) {
+        this.state = state;
+        accounts = state.accounts;
+    }
+
+    /** Throws {@link IllegalStateException} at the first violation. */
+    public static void checkState(ExchangeState state) {
+        new InvariantChecker(state).checkExchange();
+    }
+
+    private void checkExchange() {
+        auditor.addRecord(Section.EXCHANGE, state.global);
+        for (Market market : state.markets.getListedMarkets()) {
+            auditor.addRecord(Section.MARKET, market.record);
+            checkMarket(market);
+        }
+        for (int accountId = 0; accountId != IdSet.NO_ID; accountId = accounts.ids.findIdFrom(accountId + 1)) {
+            auditor.addRecord(Section.ACCOUNT, accounts.getAccount(accountId));
+            checkAccount(accountId);
+            checkMarginBounds(accountId);
+        }
+        checkEqual("positionRecordCount", 0, accounts.positions.getRecordCount(), positionRecordCount);
+        checkEqual("openOrderCount", 0, state.openOrders.getOpenCount(), openOrderCount);
+        checkEqual("restingOrderCount", 0, state.markets.countRestingOrders(), restingOrderCount);
+        StateAudit audit = auditor.createAudit();
+        if (!audit.isPassed()) {
+            throw new IllegalStateException("the audit failed: violations=" + audit.violations());
+        }
+    }
+
+    private void checkMarket(Market market) {
+        checkAtMost("minMarkTicks", market.id, market.getMinMarkTicks(), market.getMarkTicks());
+        checkAtMost("markTicks", market.id, market.getMarkTicks(), market.getMaxMarkTicks());
+        if (state.markets.areAllLive(state.getSteadyMs()) && !market.isLive(state.getSteadyMs())) {
+            checkEqual("nonLiveOpenInterestLots", market.id, MarketRecord.OPEN_INTEREST_LOTS.get(market.record), 0);
+        }
+        checkBook(market, Sides.BUY);
+        checkBook(market, Sides.SELL);
+    }
+
+    private void checkBook(Market market, int side) {
+        BookSide book = market.getBook(side);
+        long orderCount = 0;
+        long previousOrder = NO_RECORD;
+        for (int levelId = book.getBestLevelId(); levelId != BookSide.NO_LEVEL; levelId = book.findNextLevelId(levelId)) {
+            long totalLots = 0;
+            long order = book.findFirstOrder(levelId);
+            for (; order != NO_RECORD && OrderRecord.LEVEL.get(order) == levelId; order = book.findNextOrder(order)) {
+                long orderId = OrderRecord.ORDER_ID.get(order);
+                checkEqual("bookId", orderId, state.markets.getBook(order).getId(), book.getId());
+                checkEqual("levelPriceTicks", orderId, book.getPriceTicks(levelId), OrderRecord.PRICE_TICKS.get(order));
+                checkTrue("isInMatchingOrder", orderId, previousOrder == NO_RECORD || book.isLaterOrder(order, previousOrder));
+                totalLots += OrderRecord.getRemainingLots(order);
+                previousOrder = order;
+                orderCount++;
+            }
+            checkEqual("levelTotalLots", market.id, book.getTotalLots(levelId), totalLots);
+        }
+        checkEqual("bookOrderCount", market.id, book.getOrderCount(), orderCount);
+    }
+
+    private void checkAccount(int accountId) {
+        long account = accounts.getAccount(accountId);
+        long earlierOrderCount = openOrderCount;
+        int nonzeroCount = 0;
+        int recordCount = accounts.listPositions(account, positionIndexes);
+        for (int i = 0; i < recordCount; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            auditor.addRecord(Section.POSITION, position);
+            checkEqual("positionAccountId", accountId, PositionRecord.ACCOUNT_ID.get(position), accountId);
+            int marketId = PositionRecord.MARKET_ID.get(position);
+            checkEqual("directoryEntry", accountId, accounts.getPosition(accountId, marketId), position);
+            if (PositionRecord.LOTS.get(position) != 0) {
+                checkEqual("nonzeroMarketId", accountId, Accounts.findNextPositionMarketId(account, marketId - 1), marketId);
+                nonzeroCount++;
+            }
+            int untriggeredCount = checkOrders(position, Sides.BUY) + checkOrders(position, Sides.SELL);
+            checkEqual("untriggeredCount", accountId, PositionRecord.UNTRIGGERED_COUNT.get(position), untriggeredCount);
+        }
+        recordCount += PositionDirectories.findPositionIndex(account, 0) == NO_INDEX ? 0 : 1;
+        positionRecordCount += recordCount;
+        checkEqual("accountRecordCount", accountId, AccountRecord.POSITION_RECORD_COUNT.get(account), recordCount);
+        checkEqual("positionCount", accountId, AccountRecord.POSITION_COUNT.get(account), nonzeroCount);
+        checkEqual("accountOrderCount", accountId, AccountRecord.OPEN_ORDER_COUNT.get(account), openOrderCount - earlierOrderCount);
+    }
+
+    /** Returns the number of untriggered orders. */
+    private int checkOrders(long position, int side) {
+        long sideBlock = PositionRecord.getSideBlock(position, side);
+        long ordersAddress = state.knownOrders.table.getAddress();
+        int accountId = PositionRecord.ACCOUNT_ID.get(position);
+        int untriggeredCount = 0;
+        long activeCount = 0;
+        long reduceOnlyCount = 0;
+        long openLots = 0;
+        long previousId = 0;
+        long order = PositionRecord.ORDERS.findFirst(ordersAddress, sideBlock);
+        for (; order != NO_RECORD; order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
+            checkOrder(order, position, side);
+            checkAtMost("previousOrderId", accountId, previousId, OrderRecord.ORDER_ID.get(order) - 1);
+            previousId = OrderRecord.ORDER_ID.get(order);
+            openOrderCount++;
+            restingOrderCount += OrderRecord.isResting(order) ? 1 : 0;
+            untriggeredCount += OrderRecord.isResting(order) ? 0 : 1;
+            activeCount += state.openOrders.isVoided(order) ? 0 : 1;
+            if (OrderRecord.isResting(order) && !state.openOrders.isVoided(order)) {
+                boolean isReduceOnly = OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY);
+                reduceOnlyCount += isReduceOnly ? 1 : 0;
+                openLots += isReduceOnly ? 0 : OrderRecord.getRemainingLots(order);
+            }
+        }
+        order = state.openOrders.findFirstReduceOnly(position, side);
+        for (; order != NO_RECORD; order = state.openOrders.findNextReduceOnly(order)) {
+            reduceOnlyCount--;
+        }
+        checkEqual("unlinkedReduceOnlyCount", accountId, reduceOnlyCount, 0);
+        checkEqual("activeOrderCount", accountId, PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock), activeCount);
+        checkEqual("openLots", accountId, PositionRecord.OPEN_LOTS.get(sideBlock), openLots);
+        return untriggeredCount;
+    }
+
+    private void checkOrder(long order, long position, int side) {
+        long orderId = OrderRecord.ORDER_ID.get(order);
+        int accountId = OrderRecord.ACCOUNT_ID.get(order);
+        checkEqual("orderPosition", orderId, state.openOrders.getPosition(order), position);
+        checkEqual("orderOwner", orderId, accounts.getPosition(accountId, OrderRecord.MARKET_ID.get(order)), position);
+        checkEqual("side", orderId, OrderRecord.getSide(order), side);
+        checkEqual("status", orderId, OrderRecord.getStatus(order), OrderRecord.isResting(order) ? OrderRecord.STATUS_OPEN : OrderRecord.STATUS_UNTRIGGERED);
+        checkTrue("hasRemainingLots", orderId, OrderRecord.getRemainingLots(order) > 0);
+        checkEqual("idIndexEntry", orderId, state.knownOrders.orderById.findRecord(orderId), order);
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
+            long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
+            checkEqual("clientIdIndexEntry", orderId, state.knownOrders.findByClientId(accountId, id), order);
+        }
+    }
+
+    /** A check that passes on the cached bounds must also pass on the exact values. */
+    private void checkMarginBounds(int accountId) {
+        long account = accounts.getAccount(accountId);
+        int version = state.markets.getEnvelopeVersion();
+        boolean hasInitialMarginBound = AccountRecord.INITIAL_MARGIN_BOUND_VERSION.get(account) == version;
+        long equity = AccountRecord.CASH.get(account);
+        long maintenanceMargin = 0;
+        long initialMargin = 0;
+        long maxGrossNotional = 0;
+        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+            long lots = PositionRecord.LOTS.get(position);
+            long indexChange = MarketRecord.FUNDING_INDEX.get(market.record) - PositionRecord.FUNDING_INDEX.get(position);
+            long notional = Math.multiplyExact(lots * market.getMarkTicks(), market.unit);
+            long exposureLots = Math.max(PositionRecord.getOpenLots(position, Sides.BUY) + lots, PositionRecord.getOpenLots(position, Sides.SELL) - lots);
+            equity = Math.addExact(equity, notional - PositionRecord.COST.get(position) - Arithmetic.scalePpbUp(lots * market.unit, indexChange));
+            maintenanceMargin = Math.addExact(maintenanceMargin, market.computeMaintenanceMargin(lots, market.getMarkTicks()));
+            initialMargin = Math.min(Math.addExact(initialMargin, market.computeMargin(exposureLots, market.getMarkTicks())), EngineLimits.MAX_INITIAL_MARGIN);
+            maxGrossNotional = Math.addExact(maxGrossNotional, market.getMaxNotional(lots));
+            if (hasInitialMarginBound) {
+                checkAtMost("exposureLots", accountId, exposureLots, PositionRecord.RESERVED_LOTS.get(position));
+            }
+            if (lots != 0 && AccountRecord.SETTLED_FUNDING_VERSION.get(account) == state.markets.getFundingVersion()) {
+                checkEqual("unsettledFundingIndex", accountId, indexChange, 0);
+            }
+        }
+        checkAtMost("maxGrossNotional", accountId, maxGrossNotional, EngineLimits.MAX_ACCOUNT_NOTIONAL);
+        if (hasInitialMarginBound) {
+            checkAtMost("initialMargin", accountId, initialMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
+        }
+        if (AccountRecord.EQUITY_BOUNDS_VERSION.get(account) == version) {
+            long minEquity = Math.addExact(AccountRecord.CASH.get(account), AccountRecord.MIN_POSITION_VALUE.get(account));
+            checkAtMost("minEquity", accountId, minEquity, equity);
+            checkAtMost("maintenanceMargin", accountId, maintenanceMargin, AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
+            checkEqual("maxGrossNotional", accountId, AccountRecord.MAX_GROSS_NOTIONAL.get(account), maxGrossNotional);
+        }
+    }
+
+    private static void checkTrue(String name, long id, boolean value) {
+        checkEqual(name, id, value ? 1 : 0, 1);
+    }
+
+    private static void checkEqual(String name, long id, long value, long expectedValue) {
+        if (value != expectedValue) {
+            throw new IllegalStateException(name + "=" + value + " of id=" + id + " is not " + expectedValue);
+        }
+    }
+
+    private static void checkAtMost(String name, long id, long value, long maxValue) {
+        if (value > maxValue) {
+            throw new IllegalStateException(name + "=" + value + " of id=" + id + " exceeds " + maxValue);
+        }
+    }
+}
