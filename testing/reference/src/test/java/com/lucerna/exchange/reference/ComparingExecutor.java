@@ -1,11 +1,11 @@
 package com.lucerna.exchange.reference;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import com.lucerna.exchange.engine.factory.EngineInspector;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.StateRecord;
+import com.lucerna.exchange.engine.factory.EngineInspector;
 import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
@@ -28,7 +28,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class ComparingExecutor implements BatchExecutor {
     private static final int CONTEXT_RECORDS = 6;
- private static final int SWEEP_INTERVAL_BATCHES = 3;
+    private static final int SWEEP_INTERVAL_BATCHES = 3;
 
     private final BatchExecutor reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
     private final ProductionExecutor production = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
@@ -52,16 +52,20 @@ final class ComparingExecutor implements BatchExecutor {
                 throw new AssertionError(
                         context + describeDifference(expected, actual) + "\ninputs:" + describeList(inputs));
             }
-            assertThatCode(() -> EngineInspector.checkInvariants(executor.getEngine())).as("invariants of %s", context).doesNotThrowAnyException();
- assertThat(executor.hasPendingWork())
+            assertThatCode(() -> EngineInspector.checkInvariants(executor.getEngine()))
+                    .as("invariants of %s", context)
+                    .doesNotThrowAnyException();
+            assertThat(executor.hasPendingWork())
                     .as("hasPendingWork of %s", context)
                     .isEqualTo(reference.hasPendingWork());
             assertThat(executor.getNextDeadlineMs())
                     .as("nextDeadlineMs of %s", context)
                     .isEqualTo(reference.getNextDeadlineMs());
         }
-        if (position % SWEEP_INTERVAL_BATCHES == 0) { EngineInspector.sweepPositions(production.getEngine()); }
- if (position % restoreIntervalBatches == 0) {
+        if (position % SWEEP_INTERVAL_BATCHES == 0) {
+            EngineInspector.sweepPositions(production.getEngine());
+        }
+        if (position % restoreIntervalBatches == 0) {
             compareFrozenState();
             expectedChunks = twin.restoreFromSnapshot();
             frozenState = production.getEngine().freeze();

@@ -1,7 +1,8 @@
 package com.lucerna.exchange.engine.factory;
 
-import com.lucerna.exchange.engine.snapshot.InvariantChecker;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.snapshot.InvariantChecker;
+
 /** What tests do to an engine between batches. Each method needs an engine from {@link Engines}, and changes no result. */
 public final class EngineInspector {
     private EngineInspector() {}

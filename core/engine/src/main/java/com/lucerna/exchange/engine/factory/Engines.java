@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.EngineRestorer;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.state.ExchangeState;
 
 /** Creates and restores engines. */
@@ -30,6 +31,14 @@ public final class Engines {
         try (Engine engine = createEngine(genesis, (_, _, _) -> true, RulesVersion.CURRENT)) {
             new WarmUpHistory(engine).executeBatches(WARM_UP_BATCH_COUNT);
         }
+    }
+
+    /**
+     * Lets this process hold a thousand engines at once, where its address space holds about 150 of full capacity. Each
+     * table of a later engine then ends at 4 GiB.
+     */
+    public static void reduceCapacity() {
+        Region.limitCapacity(4L << 30);
     }
 
     /** Starts rebuilding an engine from the chunks of a {@link FrozenState}. */

@@ -180,11 +180,11 @@ final class TradingEngine implements Engine {
     }
 
     ExchangeState getState() {
- checkOpen();
- return state;
- }
+        checkOpen();
+        return state;
+    }
 
- /** Turns a use after close into an exception instead of an access to unmapped memory. */
+    /** Turns a use after close into an exception instead of an access to unmapped memory. */
     private void checkOpen() {
         if (isClosed) {
             throw new IllegalStateException("the engine is closed");

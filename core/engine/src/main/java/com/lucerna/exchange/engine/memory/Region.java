@@ -18,6 +18,8 @@ public final class Region implements AutoCloseable {
     /** A region whose used part is this many times its occupied part is sparse. */
     private static final long MAX_SPARSITY = 4;
 
+    private static volatile long maxCapacityBytes = Long.MAX_VALUE;
+
     private final String name;
     private final long capacityBytes;
     private final long mappingAddress;
@@ -28,14 +30,19 @@ public final class Region implements AutoCloseable {
     private final AtomicLong occupiedBytes = new AtomicLong(Long.MAX_VALUE);
     private boolean hasHugePages;
 
-    public Region(String name, long capacityBytes) {
+    public Region(String name, long requestedBytes) {
         this.name = name;
-        this.capacityBytes = capacityBytes;
+        capacityBytes = Math.min(requestedBytes, maxCapacityBytes);
         mappingBytes = BitUtil.align(capacityBytes, HUGE_PAGE_BYTES) + 2 * HUGE_PAGE_BYTES;
         mappingAddress = VirtualMemory.reserveRange(mappingBytes);
         long hugePageAddress = BitUtil.align(mappingAddress + SMALL_PAGE_PREFIX_BYTES, HUGE_PAGE_BYTES);
         address = hugePageAddress - SMALL_PAGE_PREFIX_BYTES;
         updatePageSize();
+    }
+
+    /** Caps the capacity of all regions that this process creates later. */
+    public static void limitCapacity(long maxBytes) {
+        maxCapacityBytes = maxBytes;
     }
 
     /** In a sparse region, each record could otherwise occupy a huge page. */

@@ -1,21 +1,23 @@
 package com.lucerna.exchange.engine.snapshot;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.engine.memory.IdSet;
-import com.lucerna.exchange.engine.state.EngineLimits;
-import com.lucerna.exchange.engine.state.Arithmetic;
-import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.engine.state.PositionDirectories;
-import com.lucerna.exchange.engine.state.PositionRecord;
-import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.BookSide;
-import com.lucerna.exchange.engine.state.MarketRecord;
-import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
-import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionDirectories;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+
 /**
  * Recomputes everything that is derived in a live state, in time that is linear in its size. Tests call it between batches,
  * and an operator never does. An overflow in a sum throws {@link ArithmeticException}.
@@ -73,14 +75,19 @@ public final class InvariantChecker {
         BookSide book = market.getBook(side);
         long orderCount = 0;
         long previousOrder = NO_RECORD;
-        for (int levelId = book.getBestLevelId(); levelId != BookSide.NO_LEVEL; levelId = book.findNextLevelId(levelId)) {
+        for (int levelId = book.getBestLevelId();
+                levelId != BookSide.NO_LEVEL;
+                levelId = book.findNextLevelId(levelId)) {
             long totalLots = 0;
             long order = book.findFirstOrder(levelId);
             for (; order != NO_RECORD && OrderRecord.LEVEL.get(order) == levelId; order = book.findNextOrder(order)) {
                 long orderId = OrderRecord.ORDER_ID.get(order);
                 checkEqual("bookId", orderId, state.markets.getBook(order).getId(), book.getId());
                 checkEqual("levelPriceTicks", orderId, book.getPriceTicks(levelId), OrderRecord.PRICE_TICKS.get(order));
-                checkTrue("isInMatchingOrder", orderId, previousOrder == NO_RECORD || book.isLaterOrder(order, previousOrder));
+                checkTrue(
+                        "isInMatchingOrder",
+                        orderId,
+                        previousOrder == NO_RECORD || book.isLaterOrder(order, previousOrder));
                 totalLots += OrderRecord.getRemainingLots(order);
                 previousOrder = order;
                 orderCount++;
@@ -102,7 +109,11 @@ public final class InvariantChecker {
             int marketId = PositionRecord.MARKET_ID.get(position);
             checkEqual("directoryEntry", accountId, accounts.getPosition(accountId, marketId), position);
             if (PositionRecord.LOTS.get(position) != 0) {
-                checkEqual("nonzeroMarketId", accountId, Accounts.findNextPositionMarketId(account, marketId - 1), marketId);
+                checkEqual(
+                        "nonzeroMarketId",
+                        accountId,
+                        Accounts.findNextPositionMarketId(account, marketId - 1),
+                        marketId);
                 nonzeroCount++;
             }
             int untriggeredCount = checkOrders(position, Sides.BUY) + checkOrders(position, Sides.SELL);
@@ -112,7 +123,11 @@ public final class InvariantChecker {
         positionRecordCount += recordCount;
         checkEqual("accountRecordCount", accountId, AccountRecord.POSITION_RECORD_COUNT.get(account), recordCount);
         checkEqual("positionCount", accountId, AccountRecord.POSITION_COUNT.get(account), nonzeroCount);
-        checkEqual("accountOrderCount", accountId, AccountRecord.OPEN_ORDER_COUNT.get(account), openOrderCount - earlierOrderCount);
+        checkEqual(
+                "accountOrderCount",
+                accountId,
+                AccountRecord.OPEN_ORDER_COUNT.get(account),
+                openOrderCount - earlierOrderCount);
     }
 
     /** Returns the number of untriggered orders. */
@@ -156,7 +171,11 @@ public final class InvariantChecker {
         checkEqual("orderPosition", orderId, state.openOrders.getPosition(order), position);
         checkEqual("orderOwner", orderId, accounts.getPosition(accountId, OrderRecord.MARKET_ID.get(order)), position);
         checkEqual("side", orderId, OrderRecord.getSide(order), side);
-        checkEqual("status", orderId, OrderRecord.getStatus(order), OrderRecord.isResting(order) ? OrderRecord.STATUS_OPEN : OrderRecord.STATUS_UNTRIGGERED);
+        checkEqual(
+                "status",
+                orderId,
+                OrderRecord.getStatus(order),
+                OrderRecord.isResting(order) ? OrderRecord.STATUS_OPEN : OrderRecord.STATUS_UNTRIGGERED);
         checkTrue("hasRemainingLots", orderId, OrderRecord.getRemainingLots(order) > 0);
         checkEqual("idIndexEntry", orderId, state.knownOrders.orderById.findRecord(orderId), order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
@@ -178,12 +197,22 @@ public final class InvariantChecker {
             long position = accounts.getPositionAt(positionIndexes[i]);
             Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
             long lots = PositionRecord.LOTS.get(position);
-            long indexChange = MarketRecord.FUNDING_INDEX.get(market.record) - PositionRecord.FUNDING_INDEX.get(position);
+            long indexChange =
+                    MarketRecord.FUNDING_INDEX.get(market.record) - PositionRecord.FUNDING_INDEX.get(position);
             long notional = Math.multiplyExact(lots * market.getMarkTicks(), market.unit);
-            long exposureLots = Math.max(PositionRecord.getOpenLots(position, Sides.BUY) + lots, PositionRecord.getOpenLots(position, Sides.SELL) - lots);
-            equity = Math.addExact(equity, notional - PositionRecord.COST.get(position) - Arithmetic.scalePpbUp(lots * market.unit, indexChange));
-            maintenanceMargin = Math.addExact(maintenanceMargin, market.computeMaintenanceMargin(lots, market.getMarkTicks()));
-            initialMargin = Math.min(Math.addExact(initialMargin, market.computeMargin(exposureLots, market.getMarkTicks())), EngineLimits.MAX_INITIAL_MARGIN);
+            long exposureLots = Math.max(
+                    PositionRecord.getOpenLots(position, Sides.BUY) + lots,
+                    PositionRecord.getOpenLots(position, Sides.SELL) - lots);
+            equity = Math.addExact(
+                    equity,
+                    notional
+                            - PositionRecord.COST.get(position)
+                            - Arithmetic.scalePpbUp(lots * market.unit, indexChange));
+            maintenanceMargin =
+                    Math.addExact(maintenanceMargin, market.computeMaintenanceMargin(lots, market.getMarkTicks()));
+            initialMargin = Math.min(
+                    Math.addExact(initialMargin, market.computeMargin(exposureLots, market.getMarkTicks())),
+                    EngineLimits.MAX_INITIAL_MARGIN);
             maxGrossNotional = Math.addExact(maxGrossNotional, market.getMaxNotional(lots));
             if (hasInitialMarginBound) {
                 checkAtMost("exposureLots", accountId, exposureLots, PositionRecord.RESERVED_LOTS.get(position));
@@ -197,9 +226,14 @@ public final class InvariantChecker {
             checkAtMost("initialMargin", accountId, initialMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
         }
         if (AccountRecord.EQUITY_BOUNDS_VERSION.get(account) == version) {
-            long minEquity = Math.addExact(AccountRecord.CASH.get(account), AccountRecord.MIN_POSITION_VALUE.get(account));
+            long minEquity =
+                    Math.addExact(AccountRecord.CASH.get(account), AccountRecord.MIN_POSITION_VALUE.get(account));
             checkAtMost("minEquity", accountId, minEquity, equity);
-            checkAtMost("maintenanceMargin", accountId, maintenanceMargin, AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
+            checkAtMost(
+                    "maintenanceMargin",
+                    accountId,
+                    maintenanceMargin,
+                    AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
             checkEqual("maxGrossNotional", accountId, AccountRecord.MAX_GROSS_NOTIONAL.get(account), maxGrossNotional);
         }
     }

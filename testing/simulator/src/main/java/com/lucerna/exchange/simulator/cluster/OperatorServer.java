@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.operator.AgentRuntime;
 import com.lucerna.exchange.operator.CheckpointResources;
@@ -36,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A production operator with its log disk and its snapshot disk. */
 public final class OperatorServer extends Server {
+    static {
+        // Each thread of a run holds the engines of two clusters.
+        Engines.reduceCapacity();
+    }
+
     private static final int MAX_ENTRY_BYTES = 72 << 10;
 
     private static final int MAX_REGISTRY_CALL_NS = 20_000_000;
