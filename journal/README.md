@@ -24,7 +24,6 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [kb18](bugs/kb18-false-no-majority.md) | open | Slow operators are reported as a lost majority |
 | [kb20](bugs/kb20-engine-exception-stops-all-operators.md) | open | An exception in the engine stops every operator at every restart |
 | [kb23-long-replay](bugs/kb23-long-replay.md) | open | A resume of over 131,072 events gets a gap although the operator holds them |
-| [kb24-old-backup](bugs/kb24-old-backup-cannot-be-restored.md) | open | A backup cannot be restored once a later checkpoint is registered |
 | [kb25](bugs/kb25-inputs-without-trader-signature.md) | open | Inputs carry no trader's signature |
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | open | A restore makes revoked keys valid again |
 | [lead-clock-step-cancels-absent-session](bugs/lead-clock-step-cancels-absent-session.md) | open | A forward step of the clocks counts toward the disconnect grace period |
@@ -182,6 +181,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [kb21](bugs/kb21-state-exceeds-memory.md) | fixed | The rules allow more state than memory, and accounts share global limits |
 | [kb22](bugs/kb22-mirror-with-unconfirmed-entry.md) | fixed | A mirror image with an unconfirmed entry stops the registry |
 | [kb23](bugs/kb23-gap-when-relay-is-lost.md) | fixed | A live subscriber gets a gap when a gateway or relay is lost |
+| [kb24-old-backup](bugs/kb24-old-backup-cannot-be-restored.md) | fixed | A backup cannot be restored once a later checkpoint is registered |
 | [kb24-open-orders](bugs/kb24-open-orders-list-limit.md) | fixed | `v1/openOrders` is an error above 10,000 orders |
 | [kb26-listen-key](bugs/kb26-listen-key-never-expires.md) | fixed | A listen key never expires |
 | [kb26-retired-secret](bugs/kb26-retired-secret-accepted-until-restart.md) | fixed | A running gateway accepts a retired master secret |

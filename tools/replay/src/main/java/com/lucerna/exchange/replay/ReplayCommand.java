@@ -19,6 +19,9 @@ public final class ReplayCommand extends OfflineCommand {
     @Parameters(paramLabel = "SOURCE", description = ReplaySource.DESCRIPTION)
     private String source = "";
 
+    @Option(names = "--archive", paramLabel = "ARCHIVE", description = ContinuedHistory.OPTION_DESCRIPTION)
+    private @Nullable String archiveName;
+
     @Option(
             names = "--from-epoch",
             paramLabel = "EPOCH",
@@ -44,9 +47,7 @@ public final class ReplayCommand extends OfflineCommand {
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        try (ReplaySource history = ReplaySource.openProvidedSource(deployment, source, startEpoch)
-                        .orElseGet(() -> new RecordedHistory(
-                                deployment, DataLocation.resolveSource(deployment, source), startEpoch));
+        try (ReplaySource history = ContinuedHistory.openSource(deployment, source, startEpoch, archiveName);
                 HttpRegistry registry = isOffline ? null : HttpRegistry.createClient(deployment);
                 TraceFile.Writer trace = traceFile == null ? null : new TraceFile.Writer(traceFile)) {
             reportDamage(history, out);

@@ -30,6 +30,9 @@ public interface ReplaySource extends AutoCloseable {
 
         /** Returns nothing unless {@code name} is a source of this kind. A null epoch selects the oldest state. */
         Optional<ReplaySource> openSource(Deployment deployment, String name, @Nullable Long startEpoch);
+
+        /** Returns nothing unless {@code name} is a source of this kind that has entries. It needs no state. */
+        Optional<LogTail> openLogTail(Deployment deployment, String name);
     }
 
     /** Iterates over entries. */

@@ -45,6 +45,9 @@ public final class RestoreCommand extends OfflineCommand {
     @Parameters(paramLabel = "SOURCE", description = ReplaySource.DESCRIPTION)
     private String source = "";
 
+    @Option(names = "--archive", paramLabel = "ARCHIVE", description = ContinuedHistory.OPTION_DESCRIPTION)
+    private @Nullable String archiveName;
+
     @Option(
             names = "--id",
             paramLabel = "ID",
@@ -80,7 +83,7 @@ public final class RestoreCommand extends OfflineCommand {
             registered = registry.findLatestCheckpoint().orElse(null);
         }
         Optional<ReplaySource> archive =
-                ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH);
+                archiveName == null ? ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH) : Optional.of(ContinuedHistory.openSource(deployment, source, null, archiveName));
         if (archive.isPresent()) {
             restoreEntries(deployment, archive.get(), registered, out);
             return 0;
@@ -97,8 +100,7 @@ public final class RestoreCommand extends OfflineCommand {
     }
 
     private String formatArguments() {
-        return source + " --accept-loss"
-                + (operatorIds.isEmpty()
+        return source + " --accept-loss" + (archiveName == null ? "" : " --archive " + archiveName) + (operatorIds.isEmpty()
                         ? ""
                         : operatorIds.stream().map(String::valueOf).collect(Collectors.joining(",", " --id ", "")))
                 + (historyId == null ? "" : " --history-id " + historyId);
@@ -230,7 +232,7 @@ public final class RestoreCommand extends OfflineCommand {
     static UserInputException createOutdatedSourceError(String sourceName, ClusterState lastState, long latestEpoch) {
         return new UserInputException(sourceName + " ends in epoch=" + lastState.getEpoch()
                 + ", before the registered checkpoint of epoch=" + latestEpoch
-                + "; withdrawals may have been paid against that checkpoint, so a later source is needed");
+                + "; withdrawals may have been paid against that checkpoint, so a later source is needed," + " or an archive's later log with --archive");
     }
 
     private static void checkStopped(String host, int statusPort) {

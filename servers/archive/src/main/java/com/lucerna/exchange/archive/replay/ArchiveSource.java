@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.replay;
 
+import com.lucerna.exchange.replay.LogTail;
 import com.lucerna.exchange.archive.ArchiveDirectory;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogCursor;
@@ -40,12 +41,27 @@ public final class ArchiveSource implements ReplaySource {
     public static final class ArchiveProvider implements Provider {
         @Override
         public Optional<ReplaySource> openSource(Deployment deployment, String name, @Nullable Long startEpoch) {
+            return findDirectory(deployment, name).map(directory -> new ArchiveSource(deployment, directory, startEpoch));
+        }
+
+        @Override
+        public Optional<LogTail> openLogTail(Deployment deployment, String name) {
+            return findDirectory(deployment, name).flatMap(directory -> {
+                directory.checkExchange(deployment.exchange().exchangeId());
+                var log = new ArchivedLog(directory.getLogDirectory());
+                var cursor = new LogCursor(log);
+                return log.listRanges().reversed().stream().findFirst()
+                        .map(range -> new LogTail(range.firstPosition(), range.lastPosition(), cursor::readEntry, cursor::close));
+            });
+        }
+
+        private static Optional<ArchiveDirectory> findDirectory(Deployment deployment, String name) {
             Matcher matcher = ARCHIVE_NAME.matcher(name);
             ArchiveDirectory directory = matcher.matches()
                     ? ArchiveDirectory.locateArchive(deployment, Integer.parseInt(matcher.group(1)))
                     : new ArchiveDirectory(Path.of(name));
             return matcher.matches() || directory.isInitialized()
-                    ? Optional.of(new ArchiveSource(deployment, directory, startEpoch))
+                    ? Optional.of(directory)
                     : Optional.empty();
         }
     }

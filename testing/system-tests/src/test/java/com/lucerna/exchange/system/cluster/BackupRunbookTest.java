@@ -1,5 +1,12 @@
 package com.lucerna.exchange.system.cluster;
 
+import org.agrona.IoUtil;
+import java.nio.file.Path;
+import com.lucerna.exchange.archive.ArchiveDirectory;
+import com.lucerna.exchange.system.settlement.CommandRun;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.config.Deployment;
 import static com.lucerna.exchange.system.cluster.TestExchange.MARKET_ID;
 import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,10 +80,52 @@ final class BackupRunbookTest extends RunbookFixture {
         cluster.listOperators().forEach(new ProcessFaults(cluster)::wipeDisk);
         Node.listGateways(exchange.getDeployment()).forEach(cluster::killNode);
 
-        runbooks.runBlock("Backup and restore", 1);
+        runbooks.runBlock("Backup and restore", 2);
         try (ExchangeClient trader = exchange.connectClient(keyId)) {
             waitForOpenOrder(trader, "kept");
         }
+    }
+
+    @Test
+    void oldBackupAndAnArchivesLaterLogRestoreAClusterThatLostEveryDisk() throws Exception {
+        Deployment deployment = exchange.getDeployment();
+        DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK);
+        int keyId;
+        long expectedCash;
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            keyId = trader.getAccount().accountId();
+            waitForCheckpoint(registry.getStatus().latestEpoch() + 2);
+            runbooks.setVariable("NODE", cluster.waitForLeader().getName()).runBlock("Backup and restore", 0);
+            trader.placeOrder(createOrder(Side.BUY).setClientOrderId("after-backup"));
+            CommandRun.runCommand(deployment.directory(), "withdraw", 100, "--key", keyId).expectSuccess();
+            expectedCash = trader.getAccount().cash();
+            waitForCheckpoint(registry.getStatus().latestEpoch() + 2);
+        }
+        Node leader = cluster.waitForLeader();
+        exchange.listFollowers(leader).forEach(cluster::killNode);
+        Waits.waitUntil("the archive has every verified entry", TIMEOUT,
+                () -> readPosition(Node.ofArchive(0), "archivedPosition") >= readPosition(leader, "verifiedPosition"));
+        cluster.listOperators().forEach(new ProcessFaults(cluster)::wipeDisk);
+        Node.listGateways(deployment).forEach(cluster::killNode);
+        cluster.killNode(Node.ofArchive(0));
+        IoUtil.delete(ArchiveDirectory.locateArchive(deployment, 0).getSnapshotDirectory().toFile(), false);
+
+        Path backup = directory.resolve("backup");
+        assertThat(CommandRun.runCommand(deployment.directory(), "restore", backup).expectFailure())
+                .contains("before the registered checkpoint", "--archive");
+        assertThat(CommandRun.runCommand(deployment.directory(), "replay", backup, "--archive", "archive-0").expectSuccess())
+                .containsPattern("epoch=" + registry.getStatus().latestEpoch() + " .* status=reproduced");
+        runbooks.setVariable("ARCHIVE", "archive-0").runBlock("Backup and restore", 1);
+
+        try (ExchangeClient trader = exchange.connectClient(keyId)) {
+            waitForOpenOrder(trader, "after-backup");
+            assertThat(trader.getAccount().cash()).isEqualTo(expectedCash);
+        }
+        waitForCheckpoint(registry.getStatus().latestEpoch() + 1);
+    }
+
+    private long readPosition(Node node, String fieldName) {
+        return Waits.waitForValue(node.getName() + " answers", TIMEOUT, () -> cluster.getStatusClient().readStatus(node)).path(fieldName).asLong();
     }
 
     private static void waitForOpenOrder(ExchangeClient trader, String clientOrderId) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Known issues of the administrator's commands. The tests share one exchange, which the last one stops. */
+/** Statements and the rotation of the master secret. The tests share one exchange. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class StatementSecretBackupTest {
     private static final long EPOCH_LENGTH_MS = 2_000;
@@ -145,39 +145,6 @@ final class StatementSecretBackupTest {
                 TestExchange.TIMEOUT,
                 () -> Optional.ofNullable(
                         catchThrowable(() -> exchange.connectClient(options).close())));
-    }
-
-    @Test
-    @Order(3)
-    @ExpectedFailure(bug = "kb24-old-backup", message = "before the registered checkpoint")
-    void restoreAcceptsABackupFromBeforeTheLatestCheckpoint() {
-        LocalCluster cluster = exchange.getCluster();
-        Path backup = directory.resolve("backup");
-        waitForNextCheckpoint();
-        runCommand("backup", cluster.waitForLeader().getName(), backup).expectSuccess();
-        waitForNextCheckpoint();
-        cluster.close();
-        cluster.startNode(Node.REGISTRY);
-        cluster.waitUntilReady(List.of(Node.REGISTRY));
-
-        runCommand("restore", backup, "--accept-loss").expectSuccess();
-    }
-
-    /** Returns once the checkpoint of the epoch in progress is registered. */
-    private static void waitForNextCheckpoint() {
-        LocalCluster cluster = exchange.getCluster();
-        long epoch = Waits.waitForValue(
-                        "the leader answers",
-                        TestExchange.TIMEOUT,
-                        () -> cluster.getStatusClient().readStatus(cluster.waitForLeader()))
-                .path("epoch")
-                .asLong();
-        try (HttpRegistry registry = HttpRegistry.createClient(exchange.getDeployment())) {
-            Waits.waitUntil(
-                    "epoch=" + epoch + " is registered",
-                    TestExchange.TIMEOUT,
-                    () -> registry.getStatus().latestEpoch() >= epoch);
-        }
     }
 
     private static CommandRun runCommand(Object... arguments) {
