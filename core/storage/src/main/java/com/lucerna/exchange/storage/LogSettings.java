@@ -12,7 +12,7 @@ import org.agrona.BitUtil;
  * @param preallocatedBytes how much is allocated before it is needed. Allocation competes with the log's own syncs, so
  *     set it to the log of two epochs at peak load; from then on pruned segments are reused.
  * @param cacheBytes the memory for recent entries, a power of two; it also bounds the entries that are not yet durable
- * @param maxPayloadBytes the largest entry
+ * @param maxPayloadBytes the largest entry; it is lowered to what a segment holds
  */
 public record LogSettings(
         int segmentBytes, long maxBytes, long preallocatedBytes, int cacheBytes, int maxPayloadBytes) {
@@ -27,9 +27,10 @@ public record LogSettings(
                 "max_payload_bytes=" + maxPayloadBytes + " is outside [1, " + RaftLog.MAX_PAYLOAD_BYTES + "]");
         check(
                 segmentBytes % Volume.BLOCK_BYTES == 0
-                        && segmentBytes >= maxPayloadBytes + Volume.BLOCK_BYTES
+                        && segmentBytes > Volume.BLOCK_BYTES
                         && segmentBytes <= 1 << 30,
-                "segment_bytes=" + segmentBytes + " must be a multiple of 4096 in [max_payload_bytes + 4096, 1 GiB]");
+                "segment_bytes=" + segmentBytes + " must be a multiple of 4096 in [8192, 1 GiB]");
+ maxPayloadBytes = Math.min(maxPayloadBytes, segmentBytes - Volume.BLOCK_BYTES);
         check(
                 maxBytes >= (long) MIN_SEGMENT_COUNT * segmentBytes,
                 "max_bytes=" + maxBytes + " is less than " + MIN_SEGMENT_COUNT + " segments");

@@ -22,6 +22,14 @@ class SettingsRangeTest {
     }
 
     @Test
+    void acceptsTheDocumentedMinimumOfSegmentBytes() {
+        LogSettings defaults = LogSettings.DEFAULT;
+        var settings = new LogSettings(72 << 10, defaults.maxBytes(), 0, defaults.cacheBytes(), defaults.maxPayloadBytes());
+
+        assertThat(OperatorLog.fitLargestEntry(settings).maxPayloadBytes()).isBetween(Sequencer.MAX_ENTRY_BYTES, 68 << 10);
+    }
+
+    @Test
     void refusesSegmentsThatCannotHoldTheLargestEntry() {
         assertThatThrownBy(() -> OperatorLog.fitLargestEntry(LogSettings.createSmall(8192, 16 << 20)))
                 .hasMessageContaining("segment_bytes=12288");

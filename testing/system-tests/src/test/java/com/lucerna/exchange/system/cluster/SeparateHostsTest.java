@@ -60,7 +60,8 @@ final class SeparateHostsTest {
         for (String nodeName : NODE_NAMES) {
             assertThat(hosts.runCommand(nodeName, 0, "doctor"))
                     .contains(hosts.readFingerprint(ADMINISTRATOR_NAME, 1))
-                    .doesNotContain("WARN");
+                    // The kernel settings of the test machine are no part of the deployment.
+.doesNotContainPattern("WARN(?! huge pages)");
         }
         assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "doctor")).contains("signing keys of operators=[]");
         checkRegistryRecoversFromItsMirror();

@@ -13,11 +13,11 @@ record Check(String name, Callable<String> action) {
 
     record Result(Level level, String name, String detail) {}
 
-    /** The check could not be made, which is a warning. */
-    static final class InconclusiveException extends RuntimeException {
+    /** The check could not be made, or its finding costs only speed. */
+    static final class WarningException extends RuntimeException {
         private static final long serialVersionUID = 1L;
 
-        InconclusiveException(String message) {
+        WarningException(String message) {
             super(message);
         }
     }
@@ -25,7 +25,7 @@ record Check(String name, Callable<String> action) {
     Result runCheck() {
         try {
             return new Result(Level.OK, name, action.call());
-        } catch (InconclusiveException e) {
+        } catch (WarningException e) {
             return new Result(Level.WARN, name, String.valueOf(e.getMessage()));
         } catch (Exception e) {
             return new Result(

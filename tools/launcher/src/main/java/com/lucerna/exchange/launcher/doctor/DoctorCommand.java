@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "doctor",
         description =
-                "Check this host's files, keys, disks and clock, and every link that its servers need. The exit code is 1 if a check fails.")
+                "Check this host's files, keys, disks, huge pages and clock, and every link that its servers need. The exit code is 1 if a check fails.")
 public final class DoctorCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private final DeploymentOption deploymentOption = new DeploymentOption();

@@ -83,7 +83,7 @@ record NetworkChecks(Deployment deployment) {
             }
             return timeMs;
         } catch (IOException e) {
-            throw new Check.InconclusiveException("cannot read the time from uri=" + uri + ": " + e.getMessage());
+            throw new Check.WarningException("cannot read the time from uri=" + uri + ": " + e.getMessage());
         }
     }
 }

@@ -30,7 +30,7 @@ record RestartCheck(Deployment deployment) {
         }
         Boolean hasMajority = report.service() == null ? null : report.service().hasMajorityOfPeers();
         if (hasMajority == null) {
-            throw new Check.InconclusiveException("it runs an earlier release, which does not report on its peers");
+            throw new Check.WarningException("it runs an earlier release, which does not report on its peers");
         }
         if (!hasMajority) {
             throw new UserInputException(

@@ -33,6 +33,18 @@ class DoctorTest {
     }
 
     @Test
+    void warnsOfEachDisabledHugePageSetting(@TempDir Path settingsDirectory) throws IOException {
+        var check = new Check("huge pages", new HugePageCheck(settingsDirectory)::checkSettings);
+        assertThat(check.runCheck().level()).isEqualTo(Check.Level.WARN);
+        Files.writeString(settingsDirectory.resolve("enabled"), "always madvise [never]");
+        Files.writeString(settingsDirectory.resolve("shmem_enabled"), "always advise [never]");
+        assertThat(check.runCheck().detail()).contains("/enabled to madvise", "/shmem_enabled to advise");
+        Files.writeString(settingsDirectory.resolve("enabled"), "always [madvise] never");
+        Files.writeString(settingsDirectory.resolve("shmem_enabled"), "always [advise] never");
+        assertThat(check.runCheck().level()).isEqualTo(Check.Level.OK);
+    }
+
+    @Test
     void namesEachWrongFileKeyAndDisk() throws IOException {
         assertThat(listLocalFailures()).isEmpty();
         Files.writeString(deployment.getSettingsFile(), "[log]\nsegment_byte = 1\n");
