@@ -2,7 +2,7 @@
 
 State: open.
 
-A revocation that never reached the registry, and that no surviving log holds, is still lost in a restore, as the expected failure
+A revocation through the SDK that never reached the registry, and that no surviving log holds, is still lost in a restore, as the expected failure
 `AdministratorCommandTest.keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog` shows.
 
 **Found by** the project itself, and listed as a limit in the manual.
@@ -22,7 +22,9 @@ For a revocation that no operator could post, because the registry was down or o
 on its host that reaches beyond the source (`LostKeyChanges`). A file of pending revocations on each operator was rejected: it would be written after the
 acknowledgment, and be lost with the same disk as the log.
 
-**What remains.** If the registry was down and every log that holds the revocation is lost too, the surviving disks are as if it had never been made, like those after
+`admin revoke-key` also records each acknowledged revocation in its deployment directory (`RevocationRecords`), which `restore` reads there.
+
+**What remains.** If a program revoked the key, the registry was down and every log that holds the revocation is lost too, the surviving disks are as if it had never been made, like those after
 every other lost entry. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.
 A copy on a further disk, such as a gateway's, would narrow the case to the loss of that disk too, and was not built. Refusing revocations while the registry is down would keep a leaked key working.
 The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
@@ -33,4 +35,4 @@ And the expected failure remained: the revoked id is still valid, so its new sec
 **Cost.** Two routes and two tables, whose rows an earlier registry cannot replay. One journal entry for each batch of key changes. After a restore
 of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start. `restore` replays one more log for each that is longer than its source.
 
-**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore` and `KeyChangePublisherTest`.
+**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore`, `keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog` and `KeyChangePublisherTest`.

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.cli.trading;
 
+import java.io.UncheckedIOException;
+import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
@@ -152,6 +154,16 @@ public final class AdminCommand implements Subcommand {
         String addCommands(ExchangeClient client, AdminCommands commands) {
             commands.revokeKey(revokedKeyId);
             return "revoked key " + revokedKeyId;
+        }
+
+        @Override
+        void recordSuccess() {
+            try {
+                new RevocationRecords(deploymentOption.loadDeployment()).addKeyId(revokedKeyId);
+            } catch (UncheckedIOException exception) {
+                // A leaked key must be revocable from a read-only or full directory too.
+                System.err.println("warning: " + exception.getMessage() + "; repeat this revocation after a restore");
+            }
         }
     }
 

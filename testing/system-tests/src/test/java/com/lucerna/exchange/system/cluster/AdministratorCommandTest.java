@@ -1,5 +1,6 @@
 package com.lucerna.exchange.system.cluster;
 
+import java.util.function.IntConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -184,30 +185,36 @@ final class AdministratorCommandTest {
 
     @Test
     void keyRevokedDuringARegistryOutageStaysRevokedAfterARestore() {
-        checkRevocationDuringARegistryOutage(() -> {});
+        checkRevocationDuringARegistryOutage(this::revokeKeyBySdk, () -> {}); }
+
+    @Test
+    void keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog() {
+        checkRevocationDuringARegistryOutage(keyId -> CommandRun.runCommand(deployment.directory(), "admin", "revoke-key", keyId).expectSuccess(), this::wipeAllLogs);
     }
 
     @Test
     @ExpectedFailure(bug = "kb27", message = "the refusal of a key that was revoked during a registry outage")
     void keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog() {
-        checkRevocationDuringARegistryOutage(() -> {
-            Node.listArchives(deployment).forEach(cluster::killNode);
-            Stream.concat(cluster.listOperators().stream(), Node.listArchives(deployment).stream())
-                    .forEach(new ProcessFaults(cluster)::wipeDisk);
-        });
+        checkRevocationDuringARegistryOutage(this::revokeKeyBySdk, this::wipeAllLogs);
     }
 
-    private void checkRevocationDuringARegistryOutage(Runnable diskFault) {
+    private void revokeKeyBySdk(int keyId) {
+        exchange.administer(new AdminCommands().revokeKey(keyId));
+    }
+
+    private void wipeAllLogs() { Node.listArchives(deployment).forEach(cluster::killNode);
+            Stream.concat(cluster.listOperators().stream(), Node.listArchives(deployment).stream())
+                    .forEach(new ProcessFaults(cluster)::wipeDisk);
+        }
+
+ private void checkRevocationDuringARegistryOutage(IntConsumer revocation,Runnable diskFault) {
         int keyId;
         try (ExchangeClient trader = exchange.start().connectNewTrader()) {
             keyId = trader.getAccount().accountId();
         }
         Path backup = createBackup();
         cluster.killNode(Node.REGISTRY);
-        exchange.administer(new AdminCommands().revokeKey(keyId));
-        cluster.listOperators().forEach(cluster::killNode);
-        Node.listGateways(deployment).forEach(cluster::killNode);
-        diskFault.run();
+        revocation.accept(keyId); cluster.listOperators().forEach(cluster::killNode); Node.listGateways(deployment).forEach(cluster::killNode); diskFault.run();
         cluster.startNode(Node.REGISTRY);
         cluster.waitUntilReady(List.of(Node.REGISTRY));
 
