@@ -110,8 +110,8 @@ describe("the console", () => {
     await waitForText(secondPage, "#book", /ask 20\.00/);
 
     await Promise.all(Object.keys(PRICES).map(executeTrade));
-    await waitForText(secondPage, "#trades", /^\S+ 20\.00 1\.000$/);
-    await expectText("#trades", /^\S+ 100\.00 1\.000$/);
+    await waitForText(secondPage, "#trades", /^\S+ buy 20\.00 1\.000$/);
+    await expectText("#trades", /^\S+ buy 100\.00 1\.000$/);
     await secondPage.close();
   });
 
@@ -154,6 +154,40 @@ describe("the console", () => {
     assert.match(await deployment.run("cluster", "status"), /Trading: STOPPED\. Every market is HALTED/);
     await deployment.run("admin", "set-mode", "open");
     await expectRunning();
+  });
+
+  addScenario("reports one halted market and paused withdrawals", async () => {
+    await deployment.run("admin", "set-mode", "halted", "ETHUSDT");
+    await expectText("#banner.warning", /Trading is restricted .* 1 of 2 markets are open/);
+    await deployment.run("admin", "set-withdrawals", "paused");
+    await expectText("#alarms", /withdrawals They are paused/);
+    await saveScreenshot(page, "restricted");
+    await deployment.run("admin", "set-mode", "open", "ETHUSDT");
+    await deployment.run("admin", "set-withdrawals", "open");
+    await expectText("#banner.good", /Trading is running/);
+  });
+
+  addScenario("shows no mark for a market without a price, and drops a market that no longer exists", async () => {
+    await deployment.run("admin", "set-market", "SOLUSDT", "--tick=0.01", "--lot=0.001", "index_timeout_ms=0");
+    const secondPage = await openConsole(browser, url, problems);
+    await secondPage.locator("#market").selectOption({ label: "SOLUSDT" });
+    await waitForText(secondPage, "#mark", /^no price, OPEN$/);
+    const json = await (await fetch(`${url}api/cluster`)).json();
+    json.markets.pop();
+    await secondPage.route("**/api/cluster", (route) => route.fulfill({ json }));
+    await waitForText(secondPage, "#market", /^BTCUSDT\s*ETHUSDT$/);
+    await waitForText(secondPage, "#mark", /^mark 100\.00, OPEN$/);
+    await secondPage.close();
+    await deployment.run("price", "SOLUSDT", 5, "--key", (await deployment.createAccount("read,oracle")).key);
+  });
+
+  addScenario("does not call the active cluster's handoff pending", async () => {
+    const secondPage = await openConsole(browser, url, problems);
+    const json = await (await fetch(`${url}api/cluster`)).json();
+    json.status.exchange.clusters[0].announcements = [{ handoffEpoch: 7, state: "PENDING" }];
+    await secondPage.route("**/api/cluster", (route) => route.fulfill({ json }));
+    await waitForText(secondPage, "#clusters", /^1 ACTIVE epoch 7: done, no checkpoint yet$/);
+    await secondPage.close();
   });
 
   addScenario("reports an isolated leader, and a partition without a majority", async () => {
@@ -251,7 +285,27 @@ describe("the console", () => {
       return stage === "COMPLETE";
     });
     await expectText("#clusters", /^2 ACTIVE COMPLETE .*epoch \d+: confirmed 1 SUPERSEDED$/);
-    await deployment.run("upgrade", "retire");
+  });
+
+  addScenario("takes the active cluster from a gateway if neither the registry nor an operator answers", async () => {
+    const names = ["registry", ...listOperators(1), ...listOperators(2)];
+    await expectText("#banner", /Trading is running.* Cluster 2 is active/);
+    await page.close();
+    // A new console has none of the registry's records.
+    await servers.killProcesses("console", ...names);
+    url = await servers.startConsole();
+    page = await openConsole(browser, url, problems);
+    await expectText("#banner.bad", /Cluster 2 has no majority/);
+    await startServers(names);
+    await expectRunning();
+    await expectText("#clusters", /^2 ACTIVE COMPLETE .*confirmed 1 SUPERSEDED$/);
+    await expectText("#operators", /(operator-1-\d RETIRED .*){3}/);
+  });
+
+  addScenario("shows a retired cluster", async () => {
+    await waitUntil("the restarted cluster can be retired", () =>
+      deployment.run("upgrade", "retire").catch(console.error),
+    );
     await servers.killProcesses(...listOperators(1));
     await expectRow("clusters", 1, /^1 RETIRED$/);
     await expectText("#banner", /Trading is running.* Cluster 2 is active/);

@@ -588,5 +588,6 @@
     <field name="epochLengthMs" id="20" type="int64"/>
     <field name="adminSequence" id="21" type="OptionalInt64" sinceVersion="2"/>
     <field name="nextAccountId" id="30" type="OptionalInt32" sinceVersion="2"/>
+    <field name="areWithdrawalsPaused" id="50" type="Flag" sinceVersion="4"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,7 @@ import org.agrona.DirectBuffer;
  *
  * @param adminSequence that of the last administration, or -1 from an exchange that runs release 0.1.0
  * @param nextAccountId an id that no account has
+ * @param areWithdrawalsPaused false from an operator of a schema version before 4
  */
 public record ExchangeStatistics(
         long position,
@@ -33,7 +35,7 @@ public record ExchangeStatistics(
         long epochAnchorTimeMs,
         long epochLengthMs,
         long adminSequence,
-        int nextAccountId) {
+        int nextAccountId, boolean areWithdrawalsPaused) {
     /** Returns the number of the next administration. Release 0.1.0 numbers it in Unix microseconds. */
     public long computeNextAdminSequence() {
         return adminSequence < 0 ? TimeUnit.MILLISECONDS.toMicros(timeMs) : adminSequence + 1;
@@ -63,6 +65,6 @@ public record ExchangeStatistics(
                 reply.epochAnchorTimeMs(),
                 reply.epochLengthMs(),
                 reply.actingVersion() < ExchangeReplyDecoder.adminSequenceSinceVersion() ? -1 : reply.adminSequence(),
-                reply.nextAccountId() == 0 ? reply.maxAccountId() + 1 : reply.nextAccountId());
+                reply.nextAccountId() == 0 ? reply.maxAccountId() + 1 : reply.nextAccountId(), reply.areWithdrawalsPaused() == Flag.YES);
     }
 }

@@ -98,12 +98,8 @@ final class ExchangeMonitor implements AutoCloseable {
                     .ifPresent(
                             reading -> addSection(document, "load", lastAnswer).putPOJO("samples", reading.value()));
         }
-        markets.findReading().stream()
-                .flatMap(reading -> reading.value().markets().stream())
-                .forEach(market -> document.withArrayProperty("markets")
-                        .addObject()
-                        .put("id", market.parameters().marketId())
-                        .put("symbol", market.parameters().symbol()));
+        markets.findReading().ifPresent(reading -> document.putPOJO("markets", reading.value().markets().stream()
+ .map(market -> Map.of("id", market.parameters().marketId(), "symbol", market.parameters().symbol())).toList()));
         return document;
     }
 

@@ -125,6 +125,12 @@ function describeUpgrade({ stage, detail, lagMs, replayedPerSecond, livePerSecon
   return `lag ${formatDuration(lagMs)}, ${rates}${estimate}`;
 }
 
+/** The registry confirms a handoff at the new cluster's first checkpoint. @param {any} announcement @param {string} role */
+function describeHandoff({ handoffEpoch, state }, role) {
+  const outcome = state === "PENDING" && role === "ACTIVE" ? "done, no checkpoint yet" : state.toLowerCase();
+  return `epoch ${handoffEpoch}: ${outcome}`;
+}
+
 /** @param {{clusters: any[], alarms: any[]}} exchange */
 function renderExchange({ clusters, alarms }) {
   getElement("alarm-panel").hidden = alarms.length === 0;
@@ -144,9 +150,7 @@ function renderExchange({ clusters, alarms }) {
         generation,
         role,
         upgrade?.stage,
-        announcements
-          .map((/** @type {any} */ { handoffEpoch, state }) => `epoch ${handoffEpoch}: ${state.toLowerCase()}`)
-          .join("\n"),
+        announcements.map((/** @type {any} */ announcement) => describeHandoff(announcement, role)).join("\n"),
         upgrade && describeUpgrade(upgrade),
       ],
     })),
@@ -176,7 +180,7 @@ function renderMarket({ mark, mode, asks = [], bids = [], trades = [], tradesSta
     getElement("trades-start"),
     tradesStartTimeMs ? `Trades since ${formatTime(tradesStartTimeMs)}` : "Latest trades",
   );
-  setText(getElement("mark"), mark && `mark ${mark}, ${mode}`);
+  setText(getElement("mark"), mode && `${mark ? `mark ${mark}` : "no price"}, ${mode}`);
   renderRows("book", [
     ...asks.toReversed().map(({ price, quantity }) => ({ cells: ["ask", price, quantity], className: "bad" })),
     ...bids.map(({ price, quantity }) => ({ cells: ["bid", price, quantity], className: "good" })),
@@ -184,10 +188,20 @@ function renderMarket({ mark, mode, asks = [], bids = [], trades = [], tradesSta
   renderRows(
     "trades",
     trades.map(({ timeMs, price, quantity, side }) => ({
-      cells: [formatTime(timeMs), price, quantity],
+      cells: [formatTime(timeMs), side.toLowerCase(), price, quantity],
       className: side === "BUY" ? "good" : "bad",
     })),
   );
+}
+
+/** Keeps the selection. A restore can discard a market. @param {{id: number, symbol: string}[]} markets */
+function renderMarketOptions(markets) {
+  const unusedOptions = new Map([...marketSelect.options].map((option) => [Number(option.value), option]));
+  for (const { id, symbol } of markets) {
+    setText(unusedOptions.get(id) ?? marketSelect.appendChild(new Option("", String(id))), symbol);
+    unusedOptions.delete(id);
+  }
+  unusedOptions.forEach((option) => option.remove());
 }
 
 /** @param {string} path */
@@ -218,10 +232,7 @@ function renderPage() {
   const registryAgeMs = registry?.ageMs + ageMs;
   setText(getElement("announcement-age"), registryAgeMs < maxAgeMs ? "" : `(${formatAge(registryAgeMs)})`);
 
-  for (const { id, symbol } of body.markets ?? []) {
-    const option = [...marketSelect.options].find((candidate) => candidate.value === String(id));
-    setText(option ?? marketSelect.appendChild(new Option("", id)), symbol);
-  }
+  if (body.markets) renderMarketOptions(body.markets);
   const market = getReply(getMarketPath());
   renderMarket(market.body);
   renderAge("market", market.body.ageMs + market.ageMs, maxAgeMs);

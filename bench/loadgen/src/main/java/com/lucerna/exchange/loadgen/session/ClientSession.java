@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.session;
 
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.checker.HistoryChecker;
 import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.client.AsyncSession;
@@ -188,7 +189,7 @@ public final class ClientSession {
 
         @Override
         public void onFailure(String reason) {
-            var error = new IllegalStateException(
+            var error = new UserInputException(
                     "The session of keyId=" + options.apiKey().keyId() + " failed: " + reason);
             if (session.hasLoggedIn()) {
                 throw error;

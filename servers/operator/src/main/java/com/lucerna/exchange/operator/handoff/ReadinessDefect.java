@@ -18,6 +18,11 @@ public enum ReadinessDefect {
         this.description = description;
     }
 
+    /** Returns whether a sentence of {@link StandbyHealth#listBlockingDefects} names this defect and no other. */
+    public boolean isOnlyDefectIn(String sentence) {
+        return sentence.replaceFirst("^Operator id=[0-9]+ ", "").equals(description + ".");
+    }
+
     int toMask(boolean isPresent) {
         return isPresent ? bit : 0;
     }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -307,6 +308,7 @@ final class QueryReplies {
                 .epochAnchorTimeMs(state.epochAnchorTimeMs)
                 .epochLengthMs(state.epochLengthMs)
                 .adminSequence(state.adminSequence)
+.areWithdrawalsPaused(state.areWithdrawalsPaused ? Flag.YES : Flag.NO)
                 .nextAccountId(IntStream.iterate(state.accounts.lastKey() + 1, id -> id - 1)
                         .filter(id -> id <= state.getMaxId() && !state.accounts.containsKey(id))
                         .findFirst()

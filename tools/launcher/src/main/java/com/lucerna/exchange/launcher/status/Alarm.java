@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * A condition that needs attention.
  *
- * @param source a market or a server, and for an operator its cluster's role
+ * @param source withdrawals, a market or a server, and for an operator its cluster's role
  * @param isOnTradingPath whether the source is a market, a gateway or an operator of the active cluster
  */
 public record Alarm(String source, String message, boolean isOnTradingPath) {
@@ -26,7 +26,7 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
                 alarms.add(new Alarm(describeSource(node, activeGeneration), message, isOnTradingPath));
             }
         }
-        if (markets != null) {
+        if (markets != null) { if (markets.areWithdrawalsPaused()) { alarms.add(new Alarm("withdrawals", "They are paused until 'lucerna admin set-withdrawals open'.", false)); }
             markets.markets().stream()
                     .filter(market -> market.hasStaleIndex(markets.timeMs()))
                     .forEach(market -> alarms.add(new Alarm(

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.launcher.status;
 
+import tools.jackson.databind.JsonNode;
+import java.util.Map;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.SessionListener;
@@ -65,6 +67,11 @@ public record ExchangeStatus(
         for (ClusterRecord record : records) {
             if (record.state() == ClusterRecord.State.CONFIRMED) {
                 generation = Math.max(generation, ClusterStatus.getGeneration(record));
+            }
+        }
+        for (Map.Entry<Node, JsonNode> server : report.statuses().entrySet()) {
+            if (server.getKey().kind() == Node.Kind.GATEWAY) {
+                generation = Math.max(generation, server.getValue().path("generation").asInt(0));
             }
         }
         for (OperatorReport operator : report.listOperatorReports()) {

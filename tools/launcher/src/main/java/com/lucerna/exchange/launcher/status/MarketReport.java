@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher.status;
 
+import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.MarketState;
@@ -12,7 +13,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** The markets, at or after the log time {@code timeMs}. */
-public record MarketReport(long timeMs, List<MarketState> markets) {
+public record MarketReport(long timeMs, List<MarketState> markets, boolean areWithdrawalsPaused) {
     /** Logs in with the observer's key, which derives from the administrator's files. */
     public static ExchangeClient connectObserver(Deployment deployment, SessionListener listener, Duration timeout) {
         var options = SessionOptions.createDefault(
@@ -27,6 +28,7 @@ public record MarketReport(long timeMs, List<MarketState> markets) {
     }
 
     public static MarketReport readMarkets(ExchangeClient client) {
-        return new MarketReport(client.getStatistics().timeMs(), client.getMarkets());
+        ExchangeStatistics statistics = client.getStatistics();
+ return new MarketReport(statistics.timeMs(), client.getMarkets(), statistics.areWithdrawalsPaused());
     }
 }

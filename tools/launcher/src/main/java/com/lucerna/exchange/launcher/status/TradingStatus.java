@@ -15,7 +15,7 @@ public record TradingStatus(State state, String reason) {
     /** The possible conclusions. */
     public enum State {
         RUNNING,
-        /** Only some kinds of request are accepted. */
+        /** Only some kinds of request are accepted, or only some markets are open. */
         RESTRICTED,
         STOPPED,
         /** This host lacks the data for a conclusion. */
@@ -86,8 +86,7 @@ public record TradingStatus(State state, String reason) {
         }
         if (openCount > 0) {
             return new TradingStatus(
-                    State.RUNNING,
-                    "Cluster %d is active, %s leads, and %d of %d markets are open."
+                    openCount == modes.size() ? State.RUNNING : State.RESTRICTED, "Cluster %d is active, %s leads, and %d of %d markets are open."
                             .formatted(leader.generation(), leader.getName(), openCount, modes.size()));
         }
         return new TradingStatus(

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher.upgrade;
 
+import com.lucerna.exchange.operator.handoff.ReadinessDefect;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.replication.state.HandoffPhase;
@@ -37,7 +38,7 @@ public record UpgradeStatus(
     public enum Stage {
         /** No operator of the old cluster answers, and the new one has no leader with a state. */
         UNKNOWN,
-        /** The new cluster has no leader with a state: it is down, or loads a checkpoint. */
+        /** The new cluster has no leader and majority with a state: it is down, or loads a checkpoint. */
         LOADING,
         CATCHING_UP,
         /** It has caught up, and must now reproduce the digest of one epoch. */
@@ -156,7 +157,9 @@ public record UpgradeStatus(
             return blue.isEmpty() ? Stage.UNKNOWN : Stage.LOADING;
         }
         if (!progress.readinessDefects().isEmpty()) {
-            return Stage.DEGRADED;
+            // The leader can have its state before the others have loaded theirs.
+            boolean isLoading = 2 * green.size() > standby.operators().size() && progress.readinessDefects().stream().allMatch(ReadinessDefect.NO_STATE::isOnlyDefectIn);
+            return isLoading ? Stage.LOADING : Stage.DEGRADED;
         }
         if (lagMs > MAX_LAG_MS) {
             return Stage.CATCHING_UP;

@@ -103,6 +103,12 @@ class ExchangeStatusTest {
                 .isEqualTo(new TradingStatus(State.STOPPED, "Cluster 2 has no majority: 0 of 3 operators can vote."));
     }
 
+    @Test
+    void takesTheActiveClusterFromAGatewayIfNoOperatorAnswers() {
+        statuses.put(Node.ofGateway(0), JsonMapper.shared().createObjectNode().put("ready", false).put("generation", 2));
+        assertThat(getTradingStatus().reason()).startsWith("Cluster 2 has no majority");
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"OPEN", "POST_ONLY"})
     void reportsAMarketWithoutAMarkPrice(MarketMode mode) {
@@ -113,7 +119,7 @@ class ExchangeStatusTest {
         var market = new MarketState(parameters, mode, 1, 0, 0, 0, 0, 0, 0, 0, 0);
 
         ExchangeStatus status =
-                ExchangeStatus.fromReports(createReport(), List.of(), new MarketReport(1000, List.of(market)));
+                ExchangeStatus.fromReports(createReport(), List.of(), new MarketReport(1000, List.of(market), false));
 
         assertThat(status.trading().state() != State.RUNNING
                         || status.alarms().stream()

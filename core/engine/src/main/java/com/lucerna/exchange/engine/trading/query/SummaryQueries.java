@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.query;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -132,7 +133,8 @@ final class SummaryQueries {
                 .epochAnchorTimeMs(GlobalRecord.EPOCH_ANCHOR_TIME_MS.get(global))
                 .epochLengthMs(GlobalRecord.EPOCH_LENGTH_MS.get(global))
                 .adminSequence(GlobalRecord.ADMIN_SEQUENCE.get(global))
-                .nextAccountId(findNextAccountId());
+                .areWithdrawalsPaused(GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(global) != 0 ? Flag.YES : Flag.NO)
+.nextAccountId(findNextAccountId());
     }
 
     /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
