@@ -1,8 +1,8 @@
 package com.lucerna.exchange.client;
 
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
@@ -35,7 +35,8 @@ public record ExchangeStatistics(
         long epochAnchorTimeMs,
         long epochLengthMs,
         long adminSequence,
-        int nextAccountId, boolean areWithdrawalsPaused) {
+        int nextAccountId,
+        boolean areWithdrawalsPaused) {
     /** Returns the number of the next administration. Release 0.1.0 numbers it in Unix microseconds. */
     public long computeNextAdminSequence() {
         return adminSequence < 0 ? TimeUnit.MILLISECONDS.toMicros(timeMs) : adminSequence + 1;
@@ -65,6 +66,7 @@ public record ExchangeStatistics(
                 reply.epochAnchorTimeMs(),
                 reply.epochLengthMs(),
                 reply.actingVersion() < ExchangeReplyDecoder.adminSequenceSinceVersion() ? -1 : reply.adminSequence(),
-                reply.nextAccountId() == 0 ? reply.maxAccountId() + 1 : reply.nextAccountId(), reply.areWithdrawalsPaused() == Flag.YES);
+                reply.nextAccountId() == 0 ? reply.maxAccountId() + 1 : reply.nextAccountId(),
+                reply.areWithdrawalsPaused() == Flag.YES);
     }
 }

@@ -26,11 +26,9 @@ public record LogSettings(
                 maxPayloadBytes > 0 && maxPayloadBytes <= RaftLog.MAX_PAYLOAD_BYTES,
                 "max_payload_bytes=" + maxPayloadBytes + " is outside [1, " + RaftLog.MAX_PAYLOAD_BYTES + "]");
         check(
-                segmentBytes % Volume.BLOCK_BYTES == 0
-                        && segmentBytes > Volume.BLOCK_BYTES
-                        && segmentBytes <= 1 << 30,
+                segmentBytes % Volume.BLOCK_BYTES == 0 && segmentBytes > Volume.BLOCK_BYTES && segmentBytes <= 1 << 30,
                 "segment_bytes=" + segmentBytes + " must be a multiple of 4096 in [8192, 1 GiB]");
- maxPayloadBytes = Math.min(maxPayloadBytes, segmentBytes - Volume.BLOCK_BYTES);
+        maxPayloadBytes = Math.min(maxPayloadBytes, segmentBytes - Volume.BLOCK_BYTES);
         check(
                 maxBytes >= (long) MIN_SEGMENT_COUNT * segmentBytes,
                 "max_bytes=" + maxBytes + " is less than " + MIN_SEGMENT_COUNT + " segments");

@@ -21,7 +21,10 @@ public record RevocationRecords(Deployment deployment) {
             return List.of();
         }
         try (Stream<Path> files = Files.list(getDirectory())) {
-            return files.map(file -> file.getFileName().toString()).filter(name -> name.matches("[0-9]{1,9}")).map(Integer::valueOf).toList();
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches("[0-9]{1,9}"))
+                    .map(Integer::valueOf)
+                    .toList();
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot list " + getDirectory(), exception);
         }

@@ -98,8 +98,16 @@ final class ExchangeMonitor implements AutoCloseable {
                     .ifPresent(
                             reading -> addSection(document, "load", lastAnswer).putPOJO("samples", reading.value()));
         }
-        markets.findReading().ifPresent(reading -> document.putPOJO("markets", reading.value().markets().stream()
- .map(market -> Map.of("id", market.parameters().marketId(), "symbol", market.parameters().symbol())).toList()));
+        markets.findReading()
+                .ifPresent(reading -> document.putPOJO(
+                        "markets",
+                        reading.value().markets().stream()
+                                .map(market -> Map.of(
+                                        "id",
+                                        market.parameters().marketId(),
+                                        "symbol",
+                                        market.parameters().symbol()))
+                                .toList()));
         return document;
     }
 

@@ -110,7 +110,11 @@ final class MarketWatcher implements SessionListener {
         ObjectNode view = JsonNodeFactory.instance
                 .objectNode()
                 .put("mode", state.mode().name())
-                .put("mark", state.markPriceTicks() == 0 ? null : parameters.toPrice(state.markPriceTicks()).toPlainString());
+                .put(
+                        "mark",
+                        state.markPriceTicks() == 0
+                                ? null
+                                : parameters.toPrice(state.markPriceTicks()).toPlainString());
         depth.bids().forEach(level -> addRow(view, "bids", parameters, level.priceTicks(), level.lots()));
         depth.asks().forEach(level -> addRow(view, "asks", parameters, level.priceTicks(), level.lots()));
         market.trades.forEach(trade -> addRow(view, "trades", parameters, trade.priceTicks(), trade.lots())

@@ -24,9 +24,11 @@ class SettingsRangeTest {
     @Test
     void acceptsTheDocumentedMinimumOfSegmentBytes() {
         LogSettings defaults = LogSettings.DEFAULT;
-        var settings = new LogSettings(72 << 10, defaults.maxBytes(), 0, defaults.cacheBytes(), defaults.maxPayloadBytes());
+        var settings =
+                new LogSettings(72 << 10, defaults.maxBytes(), 0, defaults.cacheBytes(), defaults.maxPayloadBytes());
 
-        assertThat(OperatorLog.fitLargestEntry(settings).maxPayloadBytes()).isBetween(Sequencer.MAX_ENTRY_BYTES, 68 << 10);
+        assertThat(OperatorLog.fitLargestEntry(settings).maxPayloadBytes())
+                .isBetween(Sequencer.MAX_ENTRY_BYTES, 68 << 10);
     }
 
     @Test

@@ -1,10 +1,10 @@
 package com.lucerna.exchange.replay;
 
-import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Checkpoint;
-import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
-import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * archive's entry counts, because a majority verified it, and a backup can end with entries that were never committed.
  */
 final class ContinuedHistory implements ReplaySource {
-    static final String OPTION_DESCRIPTION = "An archive whose later log continues SOURCE, by its name or its directory.";
+    static final String OPTION_DESCRIPTION =
+            "An archive whose later log continues SOURCE, by its name or its directory.";
 
     private final ReplaySource backup;
     private final LogTail archive;
@@ -28,7 +29,8 @@ final class ContinuedHistory implements ReplaySource {
     ContinuedHistory(ReplaySource backup, LogTail archive) {
         this.backup = backup;
         this.archive = archive;
-        long startPosition = backup.findStartCheckpoint().map(Checkpoint::inputPosition).orElse(0L);
+        long startPosition =
+                backup.findStartCheckpoint().map(Checkpoint::inputPosition).orElse(0L);
         joinPosition = Math.max(startPosition, archive.firstPosition() - 1);
         long endPosition = startPosition;
         Entries entries = backup.openEntries();
@@ -36,15 +38,18 @@ final class ContinuedHistory implements ReplaySource {
             endPosition += entry.getPosition() == endPosition + 1 ? 1 : 0;
         }
         if (endPosition < joinPosition || endPosition > archive.lastPosition()) {
-            throw new UserInputException("the archive does not continue the source, which ends at position=" + endPosition
-                    + ": after its last hole it has firstPosition=" + archive.firstPosition() + " lastPosition=" + archive.lastPosition());
+            throw new UserInputException("the archive does not continue the source, which ends at position="
+                    + endPosition + ": after its last hole it has firstPosition=" + archive.firstPosition()
+                    + " lastPosition=" + archive.lastPosition());
         }
     }
 
     /** Opens the source {@code name}, and continues it with the archive {@code archiveName} unless that is null. */
-    static ReplaySource openSource(Deployment deployment, String name, @Nullable Long startEpoch, @Nullable String archiveName) {
+    static ReplaySource openSource(
+            Deployment deployment, String name, @Nullable Long startEpoch, @Nullable String archiveName) {
         ReplaySource source = ReplaySource.openProvidedSource(deployment, name, startEpoch)
-                .orElseGet(() -> new RecordedHistory(deployment, DataLocation.resolveSource(deployment, name), startEpoch));
+                .orElseGet(() ->
+                        new RecordedHistory(deployment, DataLocation.resolveSource(deployment, name), startEpoch));
         if (archiveName == null) {
             return source;
         }
@@ -53,7 +58,8 @@ final class ContinuedHistory implements ReplaySource {
             archive = ServiceLoader.load(Provider.class).stream()
                     .flatMap(provider -> provider.get().openLogTail(deployment, archiveName).stream())
                     .findFirst()
-                    .orElseThrow(() -> new UserInputException("--archive=" + archiveName + " names no archive that has entries"));
+                    .orElseThrow(() ->
+                            new UserInputException("--archive=" + archiveName + " names no archive that has entries"));
             return new ContinuedHistory(source, archive);
         } catch (RuntimeException e) {
             CloseHelper.quietCloseAll(source, archive);

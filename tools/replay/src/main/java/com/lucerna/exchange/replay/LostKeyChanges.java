@@ -1,7 +1,7 @@
 package com.lucerna.exchange.replay;
 
-import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.LogEntry;
@@ -41,8 +41,8 @@ final class LostKeyChanges {
     }
 
     /** Reads the administrator's records, the archives, and the operators from {@code firstGeneration} on. */
- KeyChanges collectChanges(Deployment deployment, int firstGeneration) {
- revokedKeyIds.addAll(new RevocationRecords(deployment).listKeyIds());
+    KeyChanges collectChanges(Deployment deployment, int firstGeneration) {
+        revokedKeyIds.addAll(new RevocationRecords(deployment).listKeyIds());
         for (int generation : deployment.listGenerations()) {
             for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
                 DataLocation operator = DataLocation.locateOperator(deployment, generation, id);

@@ -82,8 +82,9 @@ public final class RestoreCommand extends OfflineCommand {
             RegistryComparison.presentReceipts(deployment, registry);
             registered = registry.findLatestCheckpoint().orElse(null);
         }
-        Optional<ReplaySource> archive =
-                archiveName == null ? ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH) : Optional.of(ContinuedHistory.openSource(deployment, source, null, archiveName));
+        Optional<ReplaySource> archive = archiveName == null
+                ? ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH)
+                : Optional.of(ContinuedHistory.openSource(deployment, source, null, archiveName));
         if (archive.isPresent()) {
             restoreEntries(deployment, archive.get(), registered, out);
             return 0;
@@ -100,7 +101,8 @@ public final class RestoreCommand extends OfflineCommand {
     }
 
     private String formatArguments() {
-        return source + " --accept-loss" + (archiveName == null ? "" : " --archive " + archiveName) + (operatorIds.isEmpty()
+        return source + " --accept-loss" + (archiveName == null ? "" : " --archive " + archiveName)
+                + (operatorIds.isEmpty()
                         ? ""
                         : operatorIds.stream().map(String::valueOf).collect(Collectors.joining(",", " --id ", "")))
                 + (historyId == null ? "" : " --history-id " + historyId);
@@ -232,7 +234,8 @@ public final class RestoreCommand extends OfflineCommand {
     static UserInputException createOutdatedSourceError(String sourceName, ClusterState lastState, long latestEpoch) {
         return new UserInputException(sourceName + " ends in epoch=" + lastState.getEpoch()
                 + ", before the registered checkpoint of epoch=" + latestEpoch
-                + "; withdrawals may have been paid against that checkpoint, so a later source is needed," + " or an archive's later log with --archive");
+                + "; withdrawals may have been paid against that checkpoint, so a later source is needed,"
+                + " or an archive's later log with --archive");
     }
 
     private static void checkStopped(String host, int statusPort) {

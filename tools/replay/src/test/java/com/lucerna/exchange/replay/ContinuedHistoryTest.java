@@ -1,20 +1,20 @@
 package com.lucerna.exchange.replay;
 
-import com.lucerna.exchange.replication.state.EntryKind;
-import com.lucerna.exchange.replication.state.LogEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** The backup has a snapshot at position 2 and ends at position 4. The checkpoint at position 7 is registered. */
 class ContinuedHistoryTest {
@@ -51,11 +51,15 @@ class ContinuedHistoryTest {
 
     @Test
     void refusesAnArchiveOfAnotherHistory() {
-        var otherArchive = new LogTail(5, 9, position -> {
-            var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
-            LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, position, position * 2000);
-            return new LogEntry().wrap(buffer, 0, LogEntry.HEADER_BYTES);
-        }, () -> {});
+        var otherArchive = new LogTail(
+                5,
+                9,
+                position -> {
+                    var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
+                    LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, position, position * 2000);
+                    return new LogEntry().wrap(buffer, 0, LogEntry.HEADER_BYTES);
+                },
+                () -> {});
         try (var history = new ContinuedHistory(backup, otherArchive)) {
             assertThatThrownBy(() -> buildBackup(history)).hasMessageContaining("but the registry has");
         }
@@ -66,9 +70,13 @@ class ContinuedHistoryTest {
     }
 
     private LogTail openArchive(long firstPosition, long lastPosition) {
-        return new LogTail(firstPosition, lastPosition, position -> {
-            archiveReadPositions.add(position);
-            return RecordedExchange.createEntry(position);
-        }, () -> {});
+        return new LogTail(
+                firstPosition,
+                lastPosition,
+                position -> {
+                    archiveReadPositions.add(position);
+                    return RecordedExchange.createEntry(position);
+                },
+                () -> {});
     }
 }

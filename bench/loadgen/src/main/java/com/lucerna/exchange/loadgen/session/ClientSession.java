@@ -1,6 +1,5 @@
 package com.lucerna.exchange.loadgen.session;
 
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.checker.HistoryChecker;
 import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.client.AsyncSession;
@@ -14,6 +13,7 @@ import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;

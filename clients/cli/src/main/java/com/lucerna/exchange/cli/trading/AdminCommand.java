@@ -1,7 +1,5 @@
 package com.lucerna.exchange.cli.trading;
 
-import java.io.UncheckedIOException;
-import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
@@ -10,12 +8,14 @@ import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;

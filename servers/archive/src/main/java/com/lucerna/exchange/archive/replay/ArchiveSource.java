@@ -1,6 +1,5 @@
 package com.lucerna.exchange.archive.replay;
 
-import com.lucerna.exchange.replay.LogTail;
 import com.lucerna.exchange.archive.ArchiveDirectory;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogCursor;
@@ -11,6 +10,7 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.replay.LogTail;
 import com.lucerna.exchange.replay.ReplaySource;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import java.nio.file.Path;
@@ -41,7 +41,8 @@ public final class ArchiveSource implements ReplaySource {
     public static final class ArchiveProvider implements Provider {
         @Override
         public Optional<ReplaySource> openSource(Deployment deployment, String name, @Nullable Long startEpoch) {
-            return findDirectory(deployment, name).map(directory -> new ArchiveSource(deployment, directory, startEpoch));
+            return findDirectory(deployment, name)
+                    .map(directory -> new ArchiveSource(deployment, directory, startEpoch));
         }
 
         @Override
@@ -50,8 +51,10 @@ public final class ArchiveSource implements ReplaySource {
                 directory.checkExchange(deployment.exchange().exchangeId());
                 var log = new ArchivedLog(directory.getLogDirectory());
                 var cursor = new LogCursor(log);
-                return log.listRanges().reversed().stream().findFirst()
-                        .map(range -> new LogTail(range.firstPosition(), range.lastPosition(), cursor::readEntry, cursor::close));
+                return log.listRanges().reversed().stream()
+                        .findFirst()
+                        .map(range -> new LogTail(
+                                range.firstPosition(), range.lastPosition(), cursor::readEntry, cursor::close));
             });
         }
 
@@ -60,9 +63,7 @@ public final class ArchiveSource implements ReplaySource {
             ArchiveDirectory directory = matcher.matches()
                     ? ArchiveDirectory.locateArchive(deployment, Integer.parseInt(matcher.group(1)))
                     : new ArchiveDirectory(Path.of(name));
-            return matcher.matches() || directory.isInitialized()
-                    ? Optional.of(directory)
-                    : Optional.empty();
+            return matcher.matches() || directory.isInitialized() ? Optional.of(directory) : Optional.empty();
         }
     }
 

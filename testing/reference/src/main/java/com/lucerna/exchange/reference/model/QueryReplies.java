@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.protocol.sbe.Flag;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -12,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
@@ -308,7 +308,7 @@ final class QueryReplies {
                 .epochAnchorTimeMs(state.epochAnchorTimeMs)
                 .epochLengthMs(state.epochLengthMs)
                 .adminSequence(state.adminSequence)
-.areWithdrawalsPaused(state.areWithdrawalsPaused ? Flag.YES : Flag.NO)
+                .areWithdrawalsPaused(state.areWithdrawalsPaused ? Flag.YES : Flag.NO)
                 .nextAccountId(IntStream.iterate(state.accounts.lastKey() + 1, id -> id - 1)
                         .filter(id -> id <= state.getMaxId() && !state.accounts.containsKey(id))
                         .findFirst()

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.system.cluster;
 
-import java.util.function.IntConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,11 +185,15 @@ final class AdministratorCommandTest {
 
     @Test
     void keyRevokedDuringARegistryOutageStaysRevokedAfterARestore() {
-        checkRevocationDuringARegistryOutage(this::revokeKeyBySdk, () -> {}); }
+        checkRevocationDuringARegistryOutage(this::revokeKeyBySdk, () -> {});
+    }
 
     @Test
     void keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog() {
-        checkRevocationDuringARegistryOutage(keyId -> CommandRun.runCommand(deployment.directory(), "admin", "revoke-key", keyId).expectSuccess(), this::wipeAllLogs);
+        checkRevocationDuringARegistryOutage(
+                keyId -> CommandRun.runCommand(deployment.directory(), "admin", "revoke-key", keyId)
+                        .expectSuccess(),
+                this::wipeAllLogs);
     }
 
     @Test
@@ -202,19 +206,23 @@ final class AdministratorCommandTest {
         exchange.administer(new AdminCommands().revokeKey(keyId));
     }
 
-    private void wipeAllLogs() { Node.listArchives(deployment).forEach(cluster::killNode);
-            Stream.concat(cluster.listOperators().stream(), Node.listArchives(deployment).stream())
-                    .forEach(new ProcessFaults(cluster)::wipeDisk);
-        }
+    private void wipeAllLogs() {
+        Node.listArchives(deployment).forEach(cluster::killNode);
+        Stream.concat(cluster.listOperators().stream(), Node.listArchives(deployment).stream())
+                .forEach(new ProcessFaults(cluster)::wipeDisk);
+    }
 
- private void checkRevocationDuringARegistryOutage(IntConsumer revocation,Runnable diskFault) {
+    private void checkRevocationDuringARegistryOutage(IntConsumer revocation, Runnable diskFault) {
         int keyId;
         try (ExchangeClient trader = exchange.start().connectNewTrader()) {
             keyId = trader.getAccount().accountId();
         }
         Path backup = createBackup();
         cluster.killNode(Node.REGISTRY);
-        revocation.accept(keyId); cluster.listOperators().forEach(cluster::killNode); Node.listGateways(deployment).forEach(cluster::killNode); diskFault.run();
+        revocation.accept(keyId);
+        cluster.listOperators().forEach(cluster::killNode);
+        Node.listGateways(deployment).forEach(cluster::killNode);
+        diskFault.run();
         cluster.startNode(Node.REGISTRY);
         cluster.waitUntilReady(List.of(Node.REGISTRY));
 

@@ -1,27 +1,27 @@
 package com.lucerna.exchange.system.cluster;
 
-import org.agrona.IoUtil;
-import java.nio.file.Path;
-import com.lucerna.exchange.archive.ArchiveDirectory;
-import com.lucerna.exchange.system.settlement.CommandRun;
-import com.lucerna.exchange.launcher.DeploymentPlan;
-import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
-import com.lucerna.exchange.config.Deployment;
 import static com.lucerna.exchange.system.cluster.TestExchange.MARKET_ID;
 import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.archive.ArchiveDirectory;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.faults.DivergentOperator;
 import com.lucerna.exchange.faults.ProcessFaults;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.system.settlement.CommandRun;
+import java.nio.file.Path;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
 /** The runbooks for procedures that start from a backup. */
@@ -97,23 +97,32 @@ final class BackupRunbookTest extends RunbookFixture {
             waitForCheckpoint(registry.getStatus().latestEpoch() + 2);
             runbooks.setVariable("NODE", cluster.waitForLeader().getName()).runBlock("Backup and restore", 0);
             trader.placeOrder(createOrder(Side.BUY).setClientOrderId("after-backup"));
-            CommandRun.runCommand(deployment.directory(), "withdraw", 100, "--key", keyId).expectSuccess();
+            CommandRun.runCommand(deployment.directory(), "withdraw", 100, "--key", keyId)
+                    .expectSuccess();
             expectedCash = trader.getAccount().cash();
             waitForCheckpoint(registry.getStatus().latestEpoch() + 2);
         }
         Node leader = cluster.waitForLeader();
         exchange.listFollowers(leader).forEach(cluster::killNode);
-        Waits.waitUntil("the archive has every verified entry", TIMEOUT,
+        Waits.waitUntil(
+                "the archive has every verified entry",
+                TIMEOUT,
                 () -> readPosition(Node.ofArchive(0), "archivedPosition") >= readPosition(leader, "verifiedPosition"));
         cluster.listOperators().forEach(new ProcessFaults(cluster)::wipeDisk);
         Node.listGateways(deployment).forEach(cluster::killNode);
         cluster.killNode(Node.ofArchive(0));
-        IoUtil.delete(ArchiveDirectory.locateArchive(deployment, 0).getSnapshotDirectory().toFile(), false);
+        IoUtil.delete(
+                ArchiveDirectory.locateArchive(deployment, 0)
+                        .getSnapshotDirectory()
+                        .toFile(),
+                false);
 
         Path backup = directory.resolve("backup");
-        assertThat(CommandRun.runCommand(deployment.directory(), "restore", backup).expectFailure())
+        assertThat(CommandRun.runCommand(deployment.directory(), "restore", backup)
+                        .expectFailure())
                 .contains("before the registered checkpoint", "--archive");
-        assertThat(CommandRun.runCommand(deployment.directory(), "replay", backup, "--archive", "archive-0").expectSuccess())
+        assertThat(CommandRun.runCommand(deployment.directory(), "replay", backup, "--archive", "archive-0")
+                        .expectSuccess())
                 .containsPattern("epoch=" + registry.getStatus().latestEpoch() + " .* status=reproduced");
         runbooks.setVariable("ARCHIVE", "archive-0").runBlock("Backup and restore", 1);
 
@@ -125,7 +134,12 @@ final class BackupRunbookTest extends RunbookFixture {
     }
 
     private long readPosition(Node node, String fieldName) {
-        return Waits.waitForValue(node.getName() + " answers", TIMEOUT, () -> cluster.getStatusClient().readStatus(node)).path(fieldName).asLong();
+        return Waits.waitForValue(
+                        node.getName() + " answers",
+                        TIMEOUT,
+                        () -> cluster.getStatusClient().readStatus(node))
+                .path(fieldName)
+                .asLong();
     }
 
     private static void waitForOpenOrder(ExchangeClient trader, String clientOrderId) {

@@ -1,15 +1,15 @@
 package com.lucerna.exchange.system.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
-import com.lucerna.exchange.system.settlement.CommandRun;
-import com.lucerna.exchange.launcher.Waits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.cli.LucernaCommand;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.system.settlement.CommandRun;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -68,13 +68,25 @@ final class BenchTest {
     @Test
     void endsTheDemoWithAnErrorMessageAfterItsSecretIsRetired() {
         var writer = new PrintWriter(output, true);
-        var demo = CompletableFuture.supplyAsync(() -> LucernaCommand.createCommandLine().setOut(writer).setErr(writer)
-                .execute("demo", "--duration=90", "--rate=300", "--work-dir=" + directory), Thread.ofPlatform()::start);
-        Waits.waitUntil("the demo trades", TestExchange.TIMEOUT, () -> output.toString().contains("acknowledged"));
-        Path deploymentDirectory = Path.of(Pattern.compile("LUCERNA_DIR=(\\S+)").matcher(output.toString()).results().findFirst().orElseThrow().group(1));
+        var demo = CompletableFuture.supplyAsync(
+                () -> LucernaCommand.createCommandLine()
+                        .setOut(writer)
+                        .setErr(writer)
+                        .execute("demo", "--duration=90", "--rate=300", "--work-dir=" + directory),
+                Thread.ofPlatform()::start);
+        Waits.waitUntil(
+                "the demo trades", TestExchange.TIMEOUT, () -> output.toString().contains("acknowledged"));
+        Path deploymentDirectory = Path.of(Pattern.compile("LUCERNA_DIR=(\\S+)")
+                .matcher(output.toString())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1));
 
-        CommandRun.runCommand(deploymentDirectory, "admin", "master-secret", "rotate").expectSuccess();
-        CommandRun.runCommand(deploymentDirectory, "admin", "master-secret", "retire").expectSuccess();
+        CommandRun.runCommand(deploymentDirectory, "admin", "master-secret", "rotate")
+                .expectSuccess();
+        CommandRun.runCommand(deploymentDirectory, "admin", "master-secret", "retire")
+                .expectSuccess();
 
         assertThat(demo.join()).isEqualTo(1);
         assertThat(output.toString()).contains("error: ").doesNotContain("Exception");

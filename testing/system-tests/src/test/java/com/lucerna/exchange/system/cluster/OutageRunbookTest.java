@@ -42,7 +42,8 @@ final class OutageRunbookTest extends RunbookFixture {
             runbooks.runBlock("Registry down", 0);
             waitForCheckpoint(epoch + 2);
 
-            assertThat(runbooks.setVariable("EPOCH_S", 2).runBlock("Disk full", 0)).contains("epochs last 2 s");
+            assertThat(runbooks.setVariable("EPOCH_S", 2).runBlock("Disk full", 0))
+                    .contains("epochs last 2 s");
             trader.waitForAcceptance();
             trader.checkPromises();
         }

@@ -61,7 +61,7 @@ final class SeparateHostsTest {
             assertThat(hosts.runCommand(nodeName, 0, "doctor"))
                     .contains(hosts.readFingerprint(ADMINISTRATOR_NAME, 1))
                     // The kernel settings of the test machine are no part of the deployment.
-.doesNotContainPattern("WARN(?! huge pages)");
+                    .doesNotContainPattern("WARN(?! huge pages)");
         }
         assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "doctor")).contains("signing keys of operators=[]");
         checkRegistryRecoversFromItsMirror();

@@ -44,9 +44,6 @@ record LocalChecks(Deployment deployment) {
                         new Check("snapshot disk of " + name, () -> checkDisk(deployment.getSnapshotDirectory(name))));
             }
         }
-        if (localNodes.stream().anyMatch(node -> node.kind() != Node.Kind.REGISTRY && node.kind() != Node.Kind.MIRROR)) {
-            checks.add(new Check("huge pages", HugePageCheck.HOST::checkSettings));
-        }
         return checks;
     }
 

@@ -26,7 +26,11 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
                 alarms.add(new Alarm(describeSource(node, activeGeneration), message, isOnTradingPath));
             }
         }
-        if (markets != null) { if (markets.areWithdrawalsPaused()) { alarms.add(new Alarm("withdrawals", "They are paused until 'lucerna admin set-withdrawals open'.", false)); }
+        if (markets != null) {
+            if (markets.areWithdrawalsPaused()) {
+                alarms.add(
+                        new Alarm("withdrawals", "They are paused until 'lucerna admin set-withdrawals open'.", false));
+            }
             markets.markets().stream()
                     .filter(market -> market.hasStaleIndex(markets.timeMs()))
                     .forEach(market -> alarms.add(new Alarm(

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.launcher.status;
 
-import tools.jackson.databind.JsonNode;
-import java.util.Map;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.SessionListener;
@@ -15,7 +13,9 @@ import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** The conclusions from the servers' reports, which {@code lucerna cluster status} and the console both show. */
 public record ExchangeStatus(
@@ -71,7 +71,8 @@ public record ExchangeStatus(
         }
         for (Map.Entry<Node, JsonNode> server : report.statuses().entrySet()) {
             if (server.getKey().kind() == Node.Kind.GATEWAY) {
-                generation = Math.max(generation, server.getValue().path("generation").asInt(0));
+                generation = Math.max(
+                        generation, server.getValue().path("generation").asInt(0));
             }
         }
         for (OperatorReport operator : report.listOperatorReports()) {

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.launcher.status;
 
-import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
@@ -29,6 +29,6 @@ public record MarketReport(long timeMs, List<MarketState> markets, boolean areWi
 
     public static MarketReport readMarkets(ExchangeClient client) {
         ExchangeStatistics statistics = client.getStatistics();
- return new MarketReport(statistics.timeMs(), client.getMarkets(), statistics.areWithdrawalsPaused());
+        return new MarketReport(statistics.timeMs(), client.getMarkets(), statistics.areWithdrawalsPaused());
     }
 }

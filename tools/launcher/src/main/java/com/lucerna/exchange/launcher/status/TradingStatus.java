@@ -86,7 +86,8 @@ public record TradingStatus(State state, String reason) {
         }
         if (openCount > 0) {
             return new TradingStatus(
-                    openCount == modes.size() ? State.RUNNING : State.RESTRICTED, "Cluster %d is active, %s leads, and %d of %d markets are open."
+                    openCount == modes.size() ? State.RUNNING : State.RESTRICTED,
+                    "Cluster %d is active, %s leads, and %d of %d markets are open."
                             .formatted(leader.generation(), leader.getName(), openCount, modes.size()));
         }
         return new TradingStatus(

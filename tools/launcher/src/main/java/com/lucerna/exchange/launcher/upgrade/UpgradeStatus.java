@@ -1,8 +1,8 @@
 package com.lucerna.exchange.launcher.upgrade;
 
-import com.lucerna.exchange.operator.handoff.ReadinessDefect;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.handoff.ReadinessDefect;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.Comparator;
 import java.util.List;
@@ -158,7 +158,8 @@ public record UpgradeStatus(
         }
         if (!progress.readinessDefects().isEmpty()) {
             // The leader can have its state before the others have loaded theirs.
-            boolean isLoading = 2 * green.size() > standby.operators().size() && progress.readinessDefects().stream().allMatch(ReadinessDefect.NO_STATE::isOnlyDefectIn);
+            boolean isLoading = 2 * green.size() > standby.operators().size()
+                    && progress.readinessDefects().stream().allMatch(ReadinessDefect.NO_STATE::isOnlyDefectIn);
             return isLoading ? Stage.LOADING : Stage.DEGRADED;
         }
         if (lagMs > MAX_LAG_MS) {

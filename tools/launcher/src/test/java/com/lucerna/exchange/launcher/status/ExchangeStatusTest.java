@@ -105,7 +105,9 @@ class ExchangeStatusTest {
 
     @Test
     void takesTheActiveClusterFromAGatewayIfNoOperatorAnswers() {
-        statuses.put(Node.ofGateway(0), JsonMapper.shared().createObjectNode().put("ready", false).put("generation", 2));
+        statuses.put(
+                Node.ofGateway(0),
+                JsonMapper.shared().createObjectNode().put("ready", false).put("generation", 2));
         assertThat(getTradingStatus().reason()).startsWith("Cluster 2 has no majority");
     }
 

@@ -45,14 +45,20 @@ class UpgradeStatusTest {
 
     @Test
     void isLoadingWhileRunningFollowersHaveNoStateYet() {
-        OperatorReport leader = createLeaderReport(TIME_MS,
-                NO_HANDOFF + ", \"readinessDefects\": [\"Operator id=1 has no state.\", \"Operator id=2 has no state.\"]");
+        OperatorReport leader = createLeaderReport(
+                TIME_MS,
+                NO_HANDOFF
+                        + ", \"readinessDefects\": [\"Operator id=1 has no state.\", \"Operator id=2 has no state.\"]");
         OperatorReport follower = OperatorReport.fromJson("""
                 {"log": {}, "execution": {}, "snapshots": {}, "alarms": [], "handoff": {}}
                 """);
 
-        assertThat(UpgradeStatus.fromReports(createStandby(), List.of(), List.of(leader, follower)).stage()).isEqualTo(Stage.LOADING);
-        assertThat(UpgradeStatus.fromReports(createStandby(), List.of(), List.of(leader)).stage()).isEqualTo(Stage.DEGRADED);
+        assertThat(UpgradeStatus.fromReports(createStandby(), List.of(), List.of(leader, follower))
+                        .stage())
+                .isEqualTo(Stage.LOADING);
+        assertThat(UpgradeStatus.fromReports(createStandby(), List.of(), List.of(leader))
+                        .stage())
+                .isEqualTo(Stage.DEGRADED);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.query;
 
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -14,6 +13,7 @@ import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -134,7 +134,7 @@ final class SummaryQueries {
                 .epochLengthMs(GlobalRecord.EPOCH_LENGTH_MS.get(global))
                 .adminSequence(GlobalRecord.ADMIN_SEQUENCE.get(global))
                 .areWithdrawalsPaused(GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(global) != 0 ? Flag.YES : Flag.NO)
-.nextAccountId(findNextAccountId());
+                .nextAccountId(findNextAccountId());
     }
 
     /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
