@@ -17,6 +17,7 @@ import com.lucerna.exchange.archive.snapshot.SnapshotCatalog;
 import com.lucerna.exchange.archive.snapshot.SnapshotCopier;
 import com.lucerna.exchange.archive.source.ClusterFinder;
 import com.lucerna.exchange.archive.source.LogCopier;
+import com.lucerna.exchange.archive.source.PeerExporter;
 import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
@@ -28,6 +29,8 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.HistoryBinding;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.certificate.CertificateCheck;
@@ -91,7 +94,7 @@ final class ArchiveServer {
         log = new ArchivedLog(directory.getLogDirectory());
         writer = new LogWriter(log, LogWriter.DEFAULT_SEGMENT_BYTES, createExecutor("log-sync", 1));
         catalog = new SnapshotCatalog(directory.getSnapshotDirectory());
-        clusters = new ClusterFinder(deployment, HttpRegistry.createClient(deployment));
+        clusters = new ClusterFinder(deployment, HttpRegistry.createClient(deployment), archiveId);
         NanoClock clock = SystemNanoClock.INSTANCE;
         archiveClock = new ArchiveClock(log::getLastTimeMs, System::currentTimeMillis, clock, settings.retentionDays());
         LongSupplier expiryTimeSupplier = archiveClock::getExpiryTimeMs;
@@ -120,18 +123,22 @@ final class ArchiveServer {
                 createExecutor("history-rows", 1),
                 createExecutor("history-writer", 1),
                 clock);
+        Network serverNetwork = serverLoop.createNetwork(credentials);
         historyServer = new HistoryServer(
                 store,
                 indexer,
                 archiveClock::getRowExpiryTimeMs,
-                serverLoop.createNetwork(credentials),
+                serverNetwork,
                 createExecutor("history-reader", READER_THREAD_COUNT),
                 clock,
                 () -> {
                     indexLoop.wake();
                     serverLoop.wake();
                 });
-        historyServer.startListening(config.resolveAddress());
+        serverNetwork.listen(
+                config.resolveAddress(),
+                LinkKind.INTERNAL,
+                new PeerExporter(log, logCopier::getComparedPosition, historyServer));
         List<Path> gatewayDirectories = IntStream.range(
                         0, deployment.exchange().gateways().size())
                 .mapToObj(index -> deployment.getDataDirectory(Deployment.getGatewayName(index)))

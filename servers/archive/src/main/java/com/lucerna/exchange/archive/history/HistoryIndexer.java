@@ -183,9 +183,14 @@ public final class HistoryIndexer implements Agent {
         if (truncatedPosition.isPresent()) {
             // A hole can follow the truncation, and a replay would then never reach the rows of the removed entries.
             if (readProgress().position() >= truncatedPosition.getAsLong()) {
-                LOGGER.warn("the index holds entries that the log has replaced; rebuilding it");
+                LOGGER.warn("the log has changed at position={}; rebuilding the index", truncatedPosition.getAsLong());
                 store.resetRows();
                 store.verifyBase();
+            }
+            if (readProgress().position() >= truncatedPosition.getAsLong()) {
+                LOGGER.warn("the index checkpoint reaches that position too; rebuilding the index from the log alone");
+                store.deleteExpiredCheckpoints(Long.MAX_VALUE);
+                store.resetRows();
             }
             log.clearTruncatedPosition(truncationCount);
         }
@@ -207,7 +212,7 @@ public final class HistoryIndexer implements Agent {
         return states.reversed().stream()
                 .filter(state -> state.position() <= position)
                 .findFirst()
-                .or(() -> states.stream().findFirst())
+                .or(() -> states.stream().findFirst().filter(state -> state.position() <= log.getSearchedPosition()))
                 .flatMap(state -> state.loader().get());
     }
 

@@ -8,10 +8,8 @@ import com.lucerna.exchange.protocol.sbe.LinkReplyEncoder;
 import com.lucerna.exchange.replication.link.FrameListener;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.transport.Link;
-import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -75,10 +73,6 @@ public final class HistoryServer extends FrameListener implements Agent {
         this.clock = clock;
         this.wakeAgents = wakeAgents;
         indexer.setProgressListener(wakeAgents);
-    }
-
-    public void startListening(InetSocketAddress address) {
-        network.listen(address, LinkKind.INTERNAL, this);
     }
 
     @Override

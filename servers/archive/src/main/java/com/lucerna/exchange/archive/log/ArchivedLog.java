@@ -34,6 +34,11 @@ public final class ArchivedLog {
     private volatile long lastPosition;
     private volatile long lastTimeMs;
     private int truncationCount;
+    private long searchedPosition = Long.MAX_VALUE;
+    private boolean hasUnannouncedInsertion;
+
+    /** The index has skipped no hole after this position, in any process. */
+    private long maxIndexablePosition;
 
     /** Lists the segments of {@code directory}. It changes no file. */
     public ArchivedLog(Path directory) {
@@ -47,6 +52,7 @@ public final class ArchivedLog {
             throw new UncheckedIOException("cannot read the archived log in directory=" + directory, e);
         }
         resetEnd();
+        maxIndexablePosition = lastPosition;
     }
 
     /** Returns the position of the last entry, or 0. */
@@ -58,7 +64,7 @@ public final class ArchivedLog {
         return lastTimeMs;
     }
 
-    /** Returns a number that changes whenever entries are replaced, which invalidates every {@link LogCursor}. */
+    /** Returns a number that changes whenever entries are replaced or inserted, which invalidates every {@link LogCursor}. */
     public synchronized int getTruncationCount() {
         return truncationCount;
     }
@@ -125,10 +131,31 @@ public final class ArchivedLog {
                 DurableFiles.Access.PUBLIC);
     }
 
-    /** Returns the last position of the segments that start before {@code position}, or 0. */
-    synchronized long findLastPositionBefore(long position) {
-        Map.Entry<Long, Segment> lower = segments.lowerEntry(position);
-        return lower == null ? 0 : lower.getValue().range().lastPosition();
+    /** Adds a durable segment to a hole. Rows after the hole lack its outputs, so the index treats this as a truncation there. */
+    synchronized void insertSegment(Segment segment) throws IOException {
+        long firstPosition = segment.range().firstPosition();
+        // Without the entry before it, the index could not execute the segment.
+        if (firstPosition == 1 || findSegment(firstPosition - 1) != null) {
+            if (firstPosition <= Math.max(searchedPosition, maxIndexablePosition)) {
+                saveTruncatedPosition(firstPosition);
+            }
+            hasUnannouncedInsertion = true;
+        }
+        renameSegment(segment.path(), segment.toSealed());
+        DurableFiles.syncDirectory(directory);
+    }
+
+    /** Returns the position up to which every server has been asked for the missing entries. The index skips no later hole. */
+    public synchronized long getSearchedPosition() {
+        return searchedPosition;
+    }
+
+    /** Also announces the inserted segments, so that the index restarts once for all segments of a download. */
+    public synchronized void setSearchedPosition(long position) {
+        searchedPosition = position;
+        maxIndexablePosition = Math.max(maxIndexablePosition, position);
+        truncationCount += hasUnannouncedInsertion ? 1 : 0;
+        hasUnannouncedInsertion = false;
     }
 
     public Path getDirectory() {

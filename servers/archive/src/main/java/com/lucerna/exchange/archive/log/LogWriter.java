@@ -11,7 +11,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogWriter implements AutoCloseable {
     public static final long DEFAULT_SEGMENT_BYTES = 64 << 20;
 
-    private static final int MAX_BLOCK_BYTES = 1 << 20;
-
-    /** Retention deletes whole segments, so a slow log starts a new one by time too. */
-    private static final long MAX_SEGMENT_DURATION_MS = TimeUnit.HOURS.toMillis(1);
+    static final int MAX_BLOCK_BYTES = 1 << 20;
 
     private final ArchivedLog log;
     private final Path openPath;
@@ -53,7 +49,8 @@ public final class LogWriter implements AutoCloseable {
             throw new IllegalArgumentException(
                     "position=" + entry.getPosition() + " is not after lastPosition=" + log.getLastPosition());
         }
-        if (entry.getPosition() > log.getLastPosition() + 1 || isSegmentFull(entry.getTimeMs())) {
+        if (entry.getPosition() > log.getLastPosition() + 1
+                || (openSegment != null && openSegment.isFull(maxSegmentBytes, entry.getTimeMs()))) {
             sealSegment();
         }
         firstUnwrittenPosition = firstUnwrittenPosition == 0 ? entry.getPosition() : firstUnwrittenPosition;
@@ -85,16 +82,6 @@ public final class LogWriter implements AutoCloseable {
     /** Any thread may call it. */
     public long getDurablePosition() {
         return durablePosition;
-    }
-
-    /** Returns the first position of the first hole that a start made for damaged blocks, or 0. */
-    public long getDamagedPosition() {
-        return OpenSegmentRepair.readDamagedPosition(log);
-    }
-
-    /** Records that the damaged blocks are being copied again, or cannot be. */
-    public void clearDamagedPosition() {
-        DurableFiles.deleteFile(OpenSegmentRepair.getDamageFile(log));
     }
 
     /** Removes the entries from {@code position} on. Their segments stay in the subdirectory {@code abandoned}. */
@@ -135,12 +122,6 @@ public final class LogWriter implements AutoCloseable {
             appendEntry(keptEntries.getEntry(index));
         }
         sealSegment();
-    }
-
-    private boolean isSegmentFull(long timeMs) {
-        return openSegment != null
-                && (openSegment.sizeBytes() >= maxSegmentBytes
-                        || timeMs - openSegment.range().firstTimeMs() >= MAX_SEGMENT_DURATION_MS);
     }
 
     private void writeBlock() throws IOException {

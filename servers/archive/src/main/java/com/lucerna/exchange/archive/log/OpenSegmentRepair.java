@@ -1,7 +1,6 @@
 package com.lucerna.exchange.archive.log;
 
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.config.TomlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,34 +19,19 @@ final class OpenSegmentRepair {
 
     private OpenSegmentRepair() {}
 
-    /** Returns the first position that damage has removed before an intact block and that awaits its repair, or 0. */
-    static long readDamagedPosition(ArchivedLog log) {
-        Path file = getDamageFile(log);
-        return Files.exists(file) ? Long.parseLong(TomlFiles.readText(file)) : 0;
-    }
-
-    static Path getDamageFile(ArchivedLog log) {
-        return log.getDirectory().resolve("damaged-from");
-    }
-
     static void sealOpenFile(ArchivedLog log) throws IOException {
         Path openPath = log.getDirectory().resolve(Segment.OPEN_NAME);
         while (Files.exists(openPath) || reopenDamagedSegment(log, openPath)) {
             List<Segment> runs = Segment.scanValidRuns(openPath);
             runs.forEach(log::removeSegment);
-            long expectedOffset = 0;
+
             long validBytes = 0;
             for (Segment run : runs) {
                 long startOffset = copyRun(run, log.getDirectory().resolve("sealing.tmp"));
-                if (startOffset != expectedOffset && readDamagedPosition(log) == 0) {
-                    DurableFiles.replaceFile(
-                            getDamageFile(log),
-                            Long.toString(log.findLastPositionBefore(run.range().firstPosition()) + 1),
-                            DurableFiles.Access.PUBLIC);
-                }
+
                 var copy = new Segment(openPath, run.range(), run.sizeBytes() - startOffset).toSealed();
                 log.renameSegment(log.getDirectory().resolve("sealing.tmp"), copy);
-                expectedOffset = run.sizeBytes();
+
                 validBytes += copy.sizeBytes();
             }
             DurableFiles.syncDirectory(log.getDirectory());

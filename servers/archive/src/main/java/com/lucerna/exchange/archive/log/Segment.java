@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Segment(Path path, LogRange range, long sizeBytes) {
     static final String OPEN_NAME = "open.log";
+
+    /** Retention deletes whole segments, so a slow log starts a new one by time too. */
+    private static final long MAX_DURATION_MS = TimeUnit.HOURS.toMillis(1);
 
     private static final Pattern SEALED_NAME =
             Pattern.compile("([0-9]{18})-([0-9]{18})-([0-9]{1,18})-([0-9]{1,18})\\.log");
@@ -58,6 +62,10 @@ record Segment(Path path, LogRange range, long sizeBytes) {
     static Segment extendSegment(Path file, @Nullable Segment previous, SegmentFile.Block block) {
         return new Segment(
                 file, previous == null ? block.range() : previous.range.extendTo(block.range()), block.getEndOffset());
+    }
+
+    boolean isFull(long maxBytes, long nextTimeMs) {
+        return sizeBytes >= maxBytes || nextTimeMs - range.firstTimeMs() >= MAX_DURATION_MS;
     }
 
     Segment toSealed() {

@@ -78,9 +78,13 @@ public final class SnapshotCopier implements Agent {
             nextCheckNs = clock.nanoTime() + CHECK_INTERVAL_NS;
             CheckpointCertificate certificate = clusters.getLatestCertificate();
             CheckpointCertificate previous = clusters.getPreviousCertificate();
+            if (certificate == null || certificate.checkpoint().inputPosition() > log.getSearchedPosition()) {
+                // A hole may yet be filled, which changes the snapshot that is due.
+                return workCount;
+            }
             if (previous != null && isPreviousSnapshotDue(previous.checkpoint())) {
                 startTransfer(previous, /* isLatest= */ false);
-            } else if (certificate != null && isSnapshotDue(certificate.checkpoint())) {
+            } else if (isSnapshotDue(certificate.checkpoint())) {
                 startTransfer(certificate, /* isLatest= */ true);
             }
         }

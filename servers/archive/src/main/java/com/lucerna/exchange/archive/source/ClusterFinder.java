@@ -11,6 +11,7 @@ import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The clusters and the latest checkpoint, from the registry and the cluster files. One thread refreshes it. */
+/** The clusters, the other archives and the latest checkpoint, from the registry and the deployment. One thread refreshes it. */
 public final class ClusterFinder {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFinder.class);
 
@@ -30,6 +31,8 @@ public final class ClusterFinder {
 
     private final Deployment deployment;
     private final Registry registry;
+    private final int archiveId;
+    private volatile List<InetSocketAddress> archiveAddresses = List.of();
     private List<ClusterRecord> records = List.of();
     private volatile NavigableMap<Integer, ClusterDescription> clusters = new TreeMap<>();
     private volatile @Nullable CheckpointCertificate latestCertificate;
@@ -37,7 +40,8 @@ public final class ClusterFinder {
     private volatile long historyId;
     private final Map<Integer, Integer> sourceGenerations = new ConcurrentHashMap<>();
 
-    public ClusterFinder(Deployment deployment, Registry registry) {
+    public ClusterFinder(Deployment deployment, Registry registry, int archiveId) {
+        this.archiveId = archiveId;
         this.deployment = deployment;
         this.registry = registry;
         historyId = ExchangeHistory.loadHistory(deployment).historyId();
@@ -68,6 +72,11 @@ public final class ClusterFinder {
                 found.put(generation, DeploymentIdentities.describeCluster(cluster));
                 sourceGenerations.put(generation, cluster.sourceGeneration());
             }
+            archiveAddresses = deployment.listArchiveIds().stream()
+                    .filter(id -> id != archiveId)
+                    .map(deployment::loadArchive)
+                    .map(archive -> InetSocketAddress.createUnresolved(archive.host(), archive.port()))
+                    .toList();
         } catch (UserInputException | UncheckedIOException e) {
             LOGGER.warn("cannot read the cluster files: {}", e.getMessage());
         }
@@ -89,6 +98,10 @@ public final class ClusterFinder {
                             .orElse(null);
         }
         latestCertificate = latest;
+    }
+
+    List<InetSocketAddress> listOtherArchives() {
+        return archiveAddresses;
     }
 
     Registry getRegistry() {

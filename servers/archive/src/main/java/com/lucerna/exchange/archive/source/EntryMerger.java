@@ -21,17 +21,14 @@ import org.slf4j.LoggerFactory;
 final class EntryMerger {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryMerger.class);
 
-    /** Operators that prune faster than a bisection completes would otherwise make it repeat forever. */
-    private static final int MAX_BISECTION_COUNT = 4;
-
     private final ArchivedLog log;
     private final LogWriter writer;
     private final HistoryCheck history;
     private final LongConsumer snapshotRemover;
     private LogCursor cursor;
 
-    /** The start of a hole that damage made, or 0. It is filled if an operator still holds it. */
-    private long repairPosition;
+    /** Whether an entry has been appended since the start, so that the earlier ones have been compared. */
+    private boolean hasAppendedEntry;
 
     /** Unless -1, no stream may start before the entries up to this position have been compared with the registry. */
     private long unconfirmedPosition = -1;
@@ -44,14 +41,8 @@ final class EntryMerger {
 
     private long searchDistance;
 
-    /** The position that follows a hole, or 0. During a bisection, it is the upper bound of that position. */
+    /** The position that follows a hole, or 0.  */
     private long resumePosition;
-
-    /** The highest position that a bisection has found pruned on every operator, or 0. */
-    private long prunedPosition;
-
-    /** The number of bisections since the last appended entry. */
-    private int bisectionCount;
 
     private boolean isPrefixCommon;
 
@@ -67,7 +58,7 @@ final class EntryMerger {
     EntryMerger(ArchivedLog log, LogWriter writer, LongConsumer snapshotRemover, HistoryCheck history) {
         this.snapshotRemover = snapshotRemover;
         this.history = history;
-        repairPosition = writer.getDamagedPosition();
+
         this.log = log;
         this.writer = writer;
         cursor = new LogCursor(log);
@@ -79,24 +70,19 @@ final class EntryMerger {
             return Math.max(unavailablePosition + 1, conflictPosition - searchDistance);
         }
         if (resumePosition != 0 && !history.isReplaced()) {
-            return isBisecting() ? Math.min(getProbePosition(), verifiedPosition) : resumePosition;
+            return resumePosition;
         }
-        long lastPosition = repairPosition != 0 ? repairPosition - 1 : log.getLastPosition();
-        return Math.max(1, Math.min(lastPosition, verifiedPosition));
+        return Math.max(1, Math.min(log.getLastPosition(), verifiedPosition));
     }
 
     /** Returns whether a search is in progress, which may end the next stream at its first entry. */
     boolean isProbing() {
-        return conflictPosition != 0 || isBisecting();
+        return conflictPosition != 0;
     }
 
-    /** Returns whether streams only probe for the first position that any operator holds after a hole. */
-    private boolean isBisecting() {
-        return prunedPosition != 0 && prunedPosition + 1 < resumePosition;
-    }
-
-    private long getProbePosition() {
-        return (prunedPosition + resumePosition) / 2;
+    /** Returns whether the cluster may have replaced archived entries. */
+    boolean mayHaveFork() {
+        return conflictPosition != 0 || unconfirmedPosition >= 0 || history.isReplaced();
     }
 
     void startStream() {
@@ -109,8 +95,7 @@ final class EntryMerger {
      * compare. Returns nothing while the registry has not answered.
      */
     OptionalLong pollConfirmedStart() {
-        long doubtfulPosition = conflictPosition != 0 ? conflictPosition : repairPosition;
-        long maxPosition = doubtfulPosition != 0 ? doubtfulPosition - 1 : log.getLastPosition();
+        long maxPosition = conflictPosition != 0 ? conflictPosition - 1 : log.getLastPosition();
         if (maxPosition != comparedPosition) {
             OptionalLong answer = history.pollConfirmedPosition(maxPosition);
             if (answer.isEmpty()) {
@@ -137,7 +122,7 @@ final class EntryMerger {
             return false;
         }
         resumePosition = answer.getAsLong() + 1;
-        prunedPosition = 0;
+
         if (resumePosition <= log.getLastPosition()) {
             abandonEntries(resumePosition);
         }
@@ -159,40 +144,29 @@ final class EntryMerger {
                 "the entries from position={} to position={} are replaced; they move to the directory abandoned",
                 position,
                 log.getLastPosition());
-        // A repair copies the same entries again. Otherwise the snapshots go first, so that a crash repeats both steps.
-        if (position != repairPosition || history.isReplaced()) {
-            snapshotRemover.accept(position);
-        }
+        // The snapshots go first, so that a crash repeats both steps.
+        snapshotRemover.accept(position);
         writer.truncateLog(position);
         cursor.close();
         cursor = new LogCursor(log);
         confirmedPosition = 0;
         comparedPosition = 0;
-        endRepair();
-    }
-
-    private void endRepair() {
-        repairPosition = 0;
-        writer.clearDamagedPosition();
     }
 
     /** Returns the position through which the operators need not keep their log. */
     long getArchivedPosition() {
-        return conflictPosition == 0 && repairPosition == 0 && !history.isReplaced() ? writer.getDurablePosition() : 0;
+        return mayHaveFork() ? 0 : writer.getDurablePosition();
+    }
+
+    /** Returns the last position that is known to belong to the cluster's history, or 0. */
+    long getComparedPosition() {
+        return hasAppendedEntry ? getArchivedPosition() : 0;
     }
 
     /** Takes the stream's next entry, and returns false if a new stream must start. */
     boolean mergeEntry(LogEntry entry) throws IOException {
         long position = entry.getPosition();
-        if (isBisecting() && position > log.getLastPosition() + 1) {
-            resumePosition = position;
-            // An operator that was unreachable may hold positions that the others have pruned.
-            prunedPosition = position > prunedPosition ? prunedPosition : log.getLastPosition();
-            return false;
-        }
-        if (position == repairPosition) {
-            abandonEntries(position);
-        } else if (position <= log.getLastPosition()) {
+        if (position <= log.getLastPosition()) {
             LogEntry archived = cursor.readIntactEntry(position);
             if (archived == null && !isPrefixCommon) {
                 isStartUnreadable = true;
@@ -220,7 +194,7 @@ final class EntryMerger {
         }
         if (position > log.getLastPosition() + 1) {
             LOGGER.warn(
-                    "no operator holds position={}; the archive continues at position={}",
+                    "no reachable operator holds position={}; the archive continues at position={}",
                     log.getLastPosition() + 1,
                     position);
         }
@@ -229,15 +203,15 @@ final class EntryMerger {
         conflictPosition = 0;
         unavailablePosition = 0;
         resumePosition = 0;
-        prunedPosition = 0;
-        bisectionCount = 0;
+
+        hasAppendedEntry = true;
         return true;
     }
 
     /**
      * Reacts to {@code position} being pruned on every operator. An empty archive starts after {@code
-     * checkpointPosition}, because earlier entries may be pruned during the copy. Any other archive has a hole, and bisects
-     * the positions up to there for the first that an operator holds.
+     * checkpointPosition}, because earlier entries may be pruned during the copy. Any other archive has a hole, which is
+     * left to the {@link HoleFiller}.
      *
      * @param owedPosition the first position that the operators keep for the archives. It bounds a hole if it is earlier,
      *     because they count no archive that lacks it.
@@ -249,14 +223,10 @@ final class EntryMerger {
             checkSearchEnd();
         } else if (conflictPosition != 0 || history.isReplaced()) {
             unconfirmedPosition = conflictPosition != 0 ? conflictPosition - 1 : log.getLastPosition();
-        } else if (repairPosition != 0) {
-            endRepair();
-        } else if (isBisecting()) {
-            prunedPosition = getProbePosition();
+
         } else if (checkpointPosition >= position) {
             boolean isOwed = log.getLastPosition() > 0 && owedPosition > position;
             resumePosition = isOwed ? Math.min(owedPosition, checkpointPosition + 1) : checkpointPosition + 1;
-            prunedPosition = log.getLastPosition() > 0 && ++bisectionCount <= MAX_BISECTION_COUNT ? position : 0;
         }
     }
 

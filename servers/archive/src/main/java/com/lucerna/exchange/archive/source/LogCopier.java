@@ -45,7 +45,7 @@ public final class LogCopier implements Agent {
     /** Well above the interval of the operators' status frames. */
     private static final long MAX_SOURCE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private static final int WINDOW_BYTES = 4 << 20;
+    static final int WINDOW_BYTES = 4 << 20;
 
     private record SourceKey(int generation, ClusterMember member) {}
 
@@ -58,11 +58,13 @@ public final class LogCopier implements Agent {
     private final ExpiredPrefix expiredPrefix;
     private final Runnable wakeReader;
     private final EntryMerger merger;
+    private final HoleFiller filler;
     private final Map<SourceKey, LogSource> sources = new LinkedHashMap<>();
     private final SourceRotation<LogSource> rotation = new SourceRotation<>();
     private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
     private final EntryRun entries = new EntryRun();
     private volatile @Nullable LogSource source;
+    private volatile long comparedPosition;
     private long firstEntryPosition;
     private int firstGeneration;
     private int lastGeneration;
@@ -123,7 +125,8 @@ public final class LogCopier implements Agent {
         this.clock = clock;
         this.wakeReader = wakeReader;
         holeTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.holeTimeoutMs());
-        merger = new EntryMerger(log, writer, snapshotRemover, history);
+        filler = new HoleFiller(log, expiredPrefix, network, clock);
+        merger = new EntryMerger(log, writer, snapshotRemover.andThen(_ -> filler.cancelTransfer()), history);
         try (var cursor = new LogCursor(log)) {
             LogEntry last = cursor.readEntry(log.getLastPosition());
             lastGeneration = last == null ? 0 : last.getGeneration();
@@ -137,6 +140,11 @@ public final class LogCopier implements Agent {
         return Optional.ofNullable(source).map(LogSource::toString);
     }
 
+    /** Returns the last position that is known to belong to the cluster's history, or 0. Any thread may call it. */
+    public long getComparedPosition() {
+        return comparedPosition;
+    }
+
     @Override
     public int doWork() throws IOException {
         int workCount = network.poll();
@@ -145,6 +153,10 @@ public final class LogCopier implements Agent {
             nextSyncNs = nowNs + SYNC_INTERVAL_NS;
             writer.startSync();
             maintainSources(nowNs);
+            comparedPosition = merger.getComparedPosition();
+            if (comparedPosition > 0) {
+                filler.fillHoles(sources.values(), clusters.listOtherArchives());
+            }
         }
         LogSource current = source;
         if (current == null ? merger.prepareStream() : !isUsable(current, nowNs)) {
@@ -256,8 +268,14 @@ public final class LogCopier implements Agent {
             startStream(best, startPosition, nowNs);
             return;
         }
-        isHoleTimeoutExpired |=
-                nowNs - lastSourceNs > (log.getLastPosition() == 0 ? FIRST_START_TIMEOUT_NS : holeTimeoutNs);
+        long owedPosition =
+                candidates.stream().mapToLong(each -> each.owedPosition).max().orElseThrow();
+        // An unreachable operator keeps an unreleased entry, so no timeout skips it. Releases before b9a7f895 report
+        // none.
+        boolean isNextEntryKept =
+                owedPosition > 1 && owedPosition <= log.getLastPosition() + 1 && !merger.mayHaveFork();
+        isHoleTimeoutExpired |= !isNextEntryKept
+                && nowNs - lastSourceNs > (log.getLastPosition() == 0 ? FIRST_START_TIMEOUT_NS : holeTimeoutNs);
         boolean isEveryOperatorReachable = sources.values().stream()
                 .allMatch(each -> each.verifiedPosition > 0 || each.getGeneration() < lastGeneration);
         if (isHoleTimeoutExpired || (isEveryOperatorReachable && confirmedStart.isPresent())) {
@@ -265,10 +283,7 @@ public final class LogCopier implements Agent {
             merger.skipPrunedPosition(
                     merger.getStartPosition(candidates.getFirst().verifiedPosition),
                     certificate == null ? 0 : certificate.checkpoint().inputPosition(),
-                    candidates.stream()
-                            .mapToLong(each -> each.owedPosition)
-                            .max()
-                            .orElseThrow());
+                    owedPosition);
         }
     }
 
@@ -306,16 +321,7 @@ public final class LogCopier implements Agent {
         if (!sender.equals(source) || decoder.streamId() != streamId) {
             return;
         }
-        try {
-            entries.setEntries(
-                    frame.getBuffer(), frame.getDataOffset(Integer.BYTES), frame.getDataLength(Integer.BYTES));
-        } catch (IllegalArgumentException e) {
-            throw new MalformedFrameException("exported entries are invalid: " + e.getMessage());
-        }
-        if (!entries.isEmpty() && entries.getFirstPosition() != nextPosition) {
-            throw new MalformedFrameException("exported position=" + entries.getFirstPosition()
-                    + " is not the expected position=" + nextPosition);
-        }
+        decodeEntries(frame, nextPosition, nextPosition, entries);
         long previousPosition = log.getLastPosition();
         boolean isMerged = mergeEntries();
         // Each stream starts with an entry that the archive holds, which even a stalled source delivers.
@@ -333,6 +339,20 @@ public final class LogCopier implements Agent {
         }
         lastProgressNs = clock.nanoTime();
         wakeReader.run();
+    }
+
+    /** Reads {@code ExportedEntries} into {@code target}, and checks that they start from {@code minPosition} to {@code maxPosition}. */
+    static void decodeEntries(Frame frame, long minPosition, long maxPosition, EntryRun target) {
+        try {
+            target.setEntries(
+                    frame.getBuffer(), frame.getDataOffset(Integer.BYTES), frame.getDataLength(Integer.BYTES));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedFrameException("exported entries are invalid: " + e.getMessage());
+        }
+        if (!target.isEmpty() && (target.getFirstPosition() < minPosition || target.getFirstPosition() > maxPosition)) {
+            throw new MalformedFrameException(
+                    "exported position=" + target.getFirstPosition() + " is not the expected position=" + minPosition);
+        }
     }
 
     private boolean mergeEntries() {

@@ -12,6 +12,7 @@ import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.link.OperatorLink;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.NanoClock;
@@ -59,6 +60,10 @@ final class LogSource implements OperatorLink.Handler {
 
     int getGeneration() {
         return generation;
+    }
+
+    InetSocketAddress getAddress() {
+        return InetSocketAddress.createUnresolved(member.host(), member.peerPort());
     }
 
     void maintainLink(Network network, long nowNs) {

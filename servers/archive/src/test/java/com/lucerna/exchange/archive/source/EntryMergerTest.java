@@ -110,44 +110,12 @@ class EntryMergerTest {
 
     /** The cluster has pruned through position 105, and its latest checkpoint is at position 115. */
     @ParameterizedTest(name = "owedPosition={0}")
-    @ValueSource(longs = {0, 106, 108, 119})
-    void continuesWithTheEntriesThatTheOperatorsKeepForIt(long firstOwedPosition) throws IOException {
+    @CsvSource({"106, 5", "108, 7", "119, 15"})
+    void continuesWithTheEntriesThatTheOperatorsKeepForIt(long firstOwedPosition, int missingCount) throws IOException {
         owedPosition = firstOwedPosition;
         latestCheckpointPosition = 115;
 
-        assertThat(Collections.frequency(followCluster(101, 105), 0L)).isEqualTo(5);
-    }
-
-    /** The operators that held the first owed entries have been stopped. */
-    @Test
-    void skipsOnlyTheEntriesThatNoOperatorHolds() throws IOException {
-        owedPosition = 103;
-        latestCheckpointPosition = 115;
-
-        assertThat(Collections.frequency(followCluster(101, 105), 0L))
-                .as("the entries that the archive lacks")
-                .isEqualTo(5);
-    }
-
-    /** Each refusal comes 1,000 positions of pruning later, so no bisection ends at a position that is still held. */
-    @Test
-    void resumesAfterTheCheckpointIfPruningOutrunsEveryBisection() throws IOException {
-        var log = new ArchivedLog(directory);
-        try (var writer = new LogWriter(log, 600, Runnable::run)) {
-            TestEntries.appendEntries(writer, 1, 100);
-            var merger = new EntryMerger(log, writer, this::removeSnapshots, createHistoryCheck(101, 0));
-            long prunedPosition = 1_000;
-            for (int streamCount = 0; streamCount < 100 && log.getLastPosition() == 100; streamCount++) {
-                long position = merger.getStartPosition(prunedPosition + 1_000);
-                if (position <= prunedPosition) {
-                    prunedPosition += 1_000;
-                    merger.skipPrunedPosition(position, prunedPosition, 0);
-                } else {
-                    merger.mergeEntry(TestEntries.createEntry(position, 1));
-                }
-            }
-            assertThat(log.getLastPosition()).isEqualTo(prunedPosition + 1);
-        }
+        assertThat(Collections.frequency(followCluster(101, 105), 0L)).isEqualTo(missingCount);
     }
 
     /** The last registered checkpoint that both histories share is at position 30. */
@@ -161,26 +129,6 @@ class EntryMergerTest {
         assertThat(numbers.subList(30, (int) prunedPosition)).containsOnly(0L);
         assertThat(numbers.subList((int) prunedPosition, 120)).containsOnly(2L);
         assertThat(new ArchivedLog(directory).findTruncatedPosition()).hasValue(31);
-    }
-
-    @ParameterizedTest(name = "prunedPosition={0}")
-    @CsvSource({"0, 0", "60, 7"})
-    void copiesADamagedBlockAgainOrKeepsTheBlocksAfterIt(long prunedPosition, int missingCount) throws IOException {
-        try (var writer = new LogWriter(new ArchivedLog(directory), Long.MAX_VALUE, Runnable::run)) {
-            TestEntries.appendEntries(writer, 1, 98);
-        }
-        byte[] content = Files.readAllBytes(directory.resolve("open.log"));
-        content[content.length / 3] ^= 1;
-        Files.write(directory.resolve("open.log"), content);
-        // A start that ends before it has reached an operator.
-        new LogWriter(new ArchivedLog(directory), Long.MAX_VALUE, Runnable::run).close();
-
-        snapshotPositions.add(90L);
-
-        List<Long> numbers = followCluster(121, prunedPosition);
-
-        assertThat(Collections.frequency(numbers, 1L)).isEqualTo(120 - missingCount);
-        assertThat(snapshotPositions).containsExactly(90L);
     }
 
     private HistoryCheck createHistoryCheck(long forkPosition, long prunedPosition) {

@@ -9,9 +9,11 @@ import com.lucerna.exchange.archive.log.TestEntries;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
@@ -35,23 +37,28 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters of three mock operators, of which operator 0 leads. Only {@link #exportingPort}, if set, answers export requests. */
 class LogCopierTest {
     private static final long ARCHIVED_POSITION = 10;
     private static final long LAST_POSITION = 20;
+    private static final int PEER_ARCHIVE_PORT = 900;
 
     @TempDir
     Path directory;
@@ -69,6 +76,15 @@ class LogCopierTest {
     private long confirmedPosition;
     private long checkpointPosition;
     private int exportedEntryCount;
+    private long owedPosition;
+    private long removedSnapshotPosition;
+    private @Nullable PeerExporter peerArchive;
+
+    /** The operator that has pruned nothing. */
+    private int completePort;
+
+    /** How far the operators prune after each request. */
+    private long pruningStep;
 
     @ParameterizedTest(name = "generation={0} operatorId={1} replyDelayMs={2}")
     @CsvSource({"2, 2, 0", "2, 0, 0", "1, 0, 0", "2, 1, 3000"})
@@ -147,7 +163,7 @@ class LogCopierTest {
             TestEntries.appendEntries(writer, 1, ARCHIVED_POSITION);
             writer.startSync();
             LogCopier copier = createCopier(log, writer, 1);
-            for (; nowMs < 60_000 && log.getLastPosition() < LAST_POSITION; nowMs += 10) {
+            for (; nowMs < 60_000 && log.getSearchedPosition() < LAST_POSITION; nowMs += 10) {
                 copier.doWork();
             }
             writer.startSync();
@@ -160,6 +176,133 @@ class LogCopierTest {
         assertThat((long) exportedEntryCount).isLessThanOrEqualTo(LAST_POSITION - prunedPosition + maxProbeCount);
     }
 
+    /** The operators have pruned through position 12, and the latest checkpoint is at position 18. */
+    @ParameterizedTest(name = "owedPosition={0}")
+    @ValueSource(longs = {0, 11, 13, 15, 20})
+    void skipsOnlyTheEntriesThatNoOperatorHolds(long firstOwedPosition) throws IOException {
+        owedPosition = firstOwedPosition;
+        try (var archive = new LaggingArchive(12)) {
+            assertThat(archive.runForMs(5_000)).containsExactly(11L, 12L);
+        }
+    }
+
+    @Test
+    void followsTheLogIfPruningOutrunsTheSearch() throws IOException {
+        try (var archive = new LaggingArchive(11)) {
+            while (archive.log.getLastPosition() < LAST_POSITION && nowMs < 5_000) {
+                archive.runForMs(10);
+            }
+            pruningStep = 3;
+
+            assertThat(archive.runForMs(5_000)).isNotEmpty().allMatch(position -> position <= checkpointPosition);
+            assertThat(archive.log.getSearchedPosition()).isEqualTo(LAST_POSITION);
+        }
+    }
+
+    @Test
+    void skipsNoEntryThatAnUnreachableOperatorKeepsForIt() throws IOException {
+        owedPosition = ARCHIVED_POSITION + 1;
+        completePort = getPeerPort(1, 0);
+        unreachablePort = completePort;
+        try (var archive = new LaggingArchive(15)) {
+            archive.runForMs(120_000);
+            assertThat(archive.log.getLastPosition()).isEqualTo(ARCHIVED_POSITION);
+
+            unreachablePort = 0;
+            assertThat(archive.runForMs(15_000)).isEmpty();
+        }
+    }
+
+    @Test
+    void fillsAHoleFromAnOperatorThatReturns() throws IOException {
+        completePort = getPeerPort(1, 0);
+        unreachablePort = completePort;
+        try (var archive = new LaggingArchive(12)) {
+            assertThat(archive.runForMs(40_000)).containsExactly(11L, 12L);
+            connectedPorts.clear();
+            archive.runForMs(20_000);
+            assertThat(connectedPorts).as("the operators that are asked again").doesNotContain(getPeerPort(1, 1));
+
+            unreachablePort = 0;
+            assertThat(archive.runForMs(15_000)).isEmpty();
+            assertThat(archive.log.findTruncatedPosition())
+                    .as("the position from which the index is outdated")
+                    .hasValue(11);
+        }
+    }
+
+    @Test
+    void fillsAHoleWithTheComparedEntriesOfAnotherArchive() throws IOException {
+        var peerLog = new ArchivedLog(Files.createDirectory(directory.resolve("peer")));
+        var comparedPosition = new AtomicLong();
+        peerArchive =
+                new PeerExporter(peerLog, comparedPosition::get, createProxy(LinkListener.class, (_, _, _) -> null));
+        try (var archive = new LaggingArchive(18);
+                var peerWriter = new LogWriter(peerLog, 1 << 20, Runnable::run)) {
+            TestEntries.appendEntries(peerWriter, 1, 11);
+            TestEntries.appendEntries(peerWriter, 13, 14);
+            TestEntries.appendEntries(peerWriter, 17, 20);
+            assertThat(archive.runForMs(20_000)).hasSize(8);
+
+            comparedPosition.set(LAST_POSITION);
+            assertThat(archive.runForMs(20_000)).containsExactly(12L, 15L, 16L);
+        }
+    }
+
+    @ParameterizedTest(name = "prunedPosition={0}")
+    @CsvSource({"0, 0", "14, 7"})
+    void copiesADamagedBlockAgainOrKeepsTheBlocksAfterIt(long pruned, int missingCount) throws IOException {
+        Path logDirectory = Files.createDirectory(directory.resolve("log"));
+        try (var writer = new LogWriter(new ArchivedLog(logDirectory), Long.MAX_VALUE, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, 19);
+            writer.startSync();
+        }
+        byte[] content = Files.readAllBytes(logDirectory.resolve("open.log"));
+        content[content.length / 2] ^= 1;
+        Files.write(logDirectory.resolve("open.log"), content);
+        // A start that ends before it has reached an operator.
+        new LogWriter(new ArchivedLog(logDirectory), Long.MAX_VALUE, Runnable::run).close();
+
+        try (var archive = new LaggingArchive(pruned)) {
+            assertThat(archive.runForMs(5_000)).hasSize(missingCount);
+        }
+        assertThat(removedSnapshotPosition).isZero();
+    }
+
+    /** An archive with the entries through {@link #ARCHIVED_POSITION}. The latest checkpoint is at position 18. */
+    private final class LaggingArchive implements AutoCloseable {
+        final ArchivedLog log;
+        final LogWriter writer;
+        final LogCopier copier;
+
+        LaggingArchive(long pruned) throws IOException {
+            prunedPosition = pruned;
+            confirmedPosition = ARCHIVED_POSITION;
+            checkpointPosition = 18;
+            log = new ArchivedLog(Files.createDirectories(directory.resolve("log")));
+            writer = new LogWriter(log, 1 << 20, Runnable::run);
+            TestEntries.appendEntries(writer, log.getLastPosition() + 1, ARCHIVED_POSITION);
+            copier = createCopier(log, writer, 1);
+        }
+
+        /** Returns the positions that the files then lack. */
+        List<Long> runForMs(long durationMs) throws IOException {
+            for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += 10) {
+                copier.doWork();
+            }
+            List<Long> numbers = TestEntries.readHistoryNumbers(new ArchivedLog(log.getDirectory()));
+            return LongStream.rangeClosed(1, LAST_POSITION)
+                    .filter(position -> position > numbers.size() || numbers.get((int) position - 1) == 0)
+                    .boxed()
+                    .toList();
+        }
+
+        @Override
+        public void close() throws IOException {
+            writer.close();
+        }
+    }
+
     private long getHistoryNumber(long position) {
         return position < forkPosition ? 1 : 2;
     }
@@ -168,7 +311,7 @@ class LogCopierTest {
         return new LogCopier(
                 log,
                 writer,
-                _ -> {},
+                position -> removedSnapshotPosition = position,
                 createClusterFinder(generationCount),
                 new MockNetwork(),
                 () -> TimeUnit.MILLISECONDS.toNanos(nowMs),
@@ -206,8 +349,9 @@ class LogCopierTest {
                     .toList();
             deployment.saveCluster(new ClusterConfig(1, generation, generation == 1 ? 0 : 1, 1, 100, operators));
         }
+        TomlFiles.write(directory.resolve("archive-1.toml"), new ArchiveConfig(1, "127.0.0.1", PEER_ARCHIVE_PORT, 10));
         var finder = new ClusterFinder(
-                deployment, createProxy(Registry.class, (_, method, _) -> answerRegistryCall(method.getName())));
+                deployment, createProxy(Registry.class, (_, method, _) -> answerRegistryCall(method.getName())), 0);
         finder.refreshClusters();
         return finder;
     }
@@ -238,6 +382,9 @@ class LogCopierTest {
         @Override
         public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
             connectedPorts.add(address.getPort());
+            if (address.getPort() == PEER_ARCHIVE_PORT) {
+                return connectPeerArchive(listener);
+            }
             var operator = new MockOperator(address.getPort(), listener);
             events.add(new Event(nowMs, () -> {
                 listener.onOpen(operator.archiveEnd);
@@ -259,10 +406,44 @@ class LogCopierTest {
         public void close() {}
     }
 
+    private Link connectPeerArchive(LinkListener client) {
+        LinkListener[] listeners = {client, peerArchive};
+        Link[] ends = new Link[2];
+        Object[] attachments = new Object[2];
+        Arrays.setAll(
+                ends,
+                side -> createProxy(Link.class, (_, method, arguments) -> switch (method.getName()) {
+                    case "getPeer" -> new PeerIdentity(PeerIdentity.Role.ARCHIVE, 0, 1 - side);
+                    case "getQueuedBytes" -> 0L;
+                    case "getAttachment" -> attachments[side];
+                    case "setAttachment" -> {
+                        attachments[side] = arguments[0];
+                        yield null;
+                    }
+                    case "send" -> {
+                        DirectBuffer frame = MockOperator.copyFrame(arguments);
+                        yield events.add(new Event(
+                                nowMs, () -> listeners[1 - side].onFrame(ends[1 - side], frame, 0, frame.capacity())));
+                    }
+                    default -> null;
+                }));
+        events.add(new Event(nowMs, () -> {
+            if (listeners[1] == null) {
+                client.onClose(ends[0], "refused");
+            } else {
+                listeners[1].onOpen(ends[1]);
+                client.onOpen(ends[0]);
+            }
+        }));
+        return ends[0];
+    }
+
     private final class MockOperator {
         final int port;
         final Link archiveEnd;
         final Link operatorEnd;
+        long streamId;
+        long byteLimit;
 
         MockOperator(int port, LinkListener listener) {
             this.port = port;
@@ -298,6 +479,7 @@ class LogCopierTest {
                     writer.begin(new SourceStatusEncoder())
                             .verifiedPosition(position)
                             .verifiedTimeMs(position)
+                            .archiveCoveredPosition(owedPosition)
                             .isLeader(FrameWriter.toFlag(port % 100 == 0)));
             events.add(new Event(nowMs + 100, this::sendStatus));
         }
@@ -309,13 +491,18 @@ class LogCopierTest {
                 return false;
             }
             ExportRequestDecoder request = frame.decode(new ExportRequestDecoder());
+            boolean isRepeated = request.streamId() == streamId && request.byteLimit() == byteLimit;
+            streamId = request.streamId();
+            byteLimit = request.byteLimit();
             return request.fromPosition() > 0
+                    && !isRepeated
                     && events.add(new Event(nowMs + replyDelayMs, () -> sendEntries(request)));
         }
 
         private void sendEntries(ExportRequestDecoder request) {
             var frame = new DataFrameBuilder<>(new ExportedEntriesEncoder());
-            boolean isPruned = request.fromPosition() <= prunedPosition;
+            boolean isPruned = request.fromPosition() <= prunedPosition && port != completePort;
+            prunedPosition = Math.max(prunedPosition, Math.min(prunedPosition + pruningStep, checkpointPosition));
             frame.getEncoder().streamId(request.streamId()).isPruned(FrameWriter.toFlag(isPruned));
             long sentBytes = 0;
             for (long position = request.fromPosition();

@@ -4,25 +4,33 @@ import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.history.HistoryClient;
+import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.protocol.sbe.Side;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** An archive that returns after the operators have pruned its next entry. */
 final class ArchiveHoleTest extends RunbookFixture {
+    private static final Node COMPLETE_ARCHIVE = Node.ofArchive(0);
     private static final Node RETURNING_ARCHIVE = Node.ofArchive(1);
 
     @Test
-    void logAndHistoryResumeBeforeTheLatestCheckpoint() throws IOException {
+    void resumesBeforeTheLatestCheckpointAndFillsItsHoleFromAnotherArchive() throws IOException {
         DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
         DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
         Files.writeString(
@@ -37,6 +45,11 @@ final class ArchiveHoleTest extends RunbookFixture {
                 status -> status.path("indexedPosition").asLong() > 0
                         && status.path("archivedPosition").asLong() > 0);
         cluster.killNode(RETURNING_ARCHIVE);
+        int accountId;
+        try (ExchangeClient trader = exchange.connectNewTrader()) {
+            trader.placeOrder(createOrder(Side.BUY).setClientOrderId("in-hole"));
+            accountId = trader.getAccount().accountId();
+        }
         JsonNode stopStatus = waitForStatus(cluster.waitForLeader(), _ -> true);
         long stopEpoch = stopStatus.path("epoch").asLong();
         waitForCheckpoint(stopEpoch + 4);
@@ -57,6 +70,7 @@ final class ArchiveHoleTest extends RunbookFixture {
                                 == registry.getStatus().latestEpoch());
         Checkpoint previous = registry.getCheckpoints(0, 1000).reversed().get(1).checkpoint();
 
+        cluster.killNode(COMPLETE_ARCHIVE);
         cluster.startNode(RETURNING_ARCHIVE);
 
         JsonNode archiveStatus = waitForStatus(
@@ -69,6 +83,50 @@ final class ArchiveHoleTest extends RunbookFixture {
         assertThat(archiveStatus.path("snapshotEpochs").valueStream().map(JsonNode::asLong))
                 .as("the snapshots from which the history is indexed")
                 .endsWith(previous.epoch());
+
+        cluster.start();
+        waitForStatus(RETURNING_ARCHIVE, status -> status.path("holes").isEmpty());
+        cluster.killNode(COMPLETE_ARCHIVE);
+        assertHistoryIsComplete(RETURNING_ARCHIVE, accountId);
+
+        // An archive with a new disk gets the whole history too.
+        IoUtil.delete(
+                exchange.getDeployment()
+                        .getDataDirectory(COMPLETE_ARCHIVE.getName())
+                        .toFile(),
+                false);
+        cluster.startNode(COMPLETE_ARCHIVE);
+        waitForStatus(
+                COMPLETE_ARCHIVE,
+                status -> status.path("firstPosition").asLong() == 1
+                        && status.path("holes").isEmpty());
+        cluster.killNode(RETURNING_ARCHIVE);
+        assertHistoryIsComplete(COMPLETE_ARCHIVE, accountId);
+    }
+
+    /** {@code readRows} throws if the history has a gap. */
+    private void assertHistoryIsComplete(Node onlyArchive, int accountId) {
+        long position = waitForStatus(cluster.waitForLeader(), _ -> true)
+                .path("verifiedPosition")
+                .asLong();
+        waitForStatus(
+                cluster.waitForLeader(),
+                status -> status.at("/archives/watermark/position").asLong() > position);
+        waitForStatus(onlyArchive, status -> status.path("indexedPosition").asLong() > position);
+        try (ExchangeClient trader = exchange.connectClient(accountId)) {
+            List<String> clientOrderIds =
+                    Waits.waitForValue("the gateway reaches " + onlyArchive.getName(), TIMEOUT, () -> {
+                        try {
+                            return Optional.of(new HistoryClient(trader)
+                                    .readRows(HistoryQuery.ORDERS)
+                                    .map(OrderState::clientOrderId)
+                                    .toList());
+                        } catch (ExchangeException.Refused _) {
+                            return Optional.empty();
+                        }
+                    });
+            assertThat(clientOrderIds).containsExactly("in-hole");
+        }
     }
 
     private JsonNode waitForStatus(Node node, Predicate<JsonNode> isExpected) {

@@ -61,7 +61,7 @@ record RequiredLinks(Deployment deployment, List<ClusterDescription> clusters) {
                                         == deployment
                                                 .loadCluster(node.generation())
                                                 .sourceGeneration());
-            case ARCHIVE -> listLogPorts();
+            case ARCHIVE -> Stream.concat(listLogPorts(), listArchivePorts());
             case GATEWAY ->
                 Stream.of(
                                 listOperatorPorts("order_port", ClusterMember::orderPort),

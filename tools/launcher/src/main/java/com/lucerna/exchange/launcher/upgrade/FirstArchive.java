@@ -41,7 +41,11 @@ final class FirstArchive {
     }
 
     /** Refuses a new cluster of release 0.1.0, which reports no service: no archive could copy its entries. */
-    static void checkArchivesAreServed(Deployment deployment, Collection<JsonNode> standbyStatuses) {
+    static void checkArchivesAreServed(Deployment deployment, int rulesVersion, Collection<JsonNode> standbyStatuses) {
+        if (!deployment.listArchiveIds().isEmpty() && rulesVersion < RulesVersion.V3 && standbyStatuses.isEmpty()) {
+            throw new UserInputException("no operator of the new cluster answers, and with rulesVersion=" + rulesVersion
+                    + " it may run release 0.1.0, which serves no archive; start it first");
+        }
         if (!deployment.listArchiveIds().isEmpty()
                 && standbyStatuses.stream().anyMatch(status -> !status.hasNonNull("service"))) {
             throw new UserInputException("the new cluster runs release 0.1.0, which serves no archive, so the history "

@@ -165,6 +165,7 @@ public final class Upgrade {
         ClusterConfig standby = deployment.loadCluster(generation);
         FirstArchive.checkArchivesAreServed(
                 deployment,
+                standby.rulesVersion(),
                 cluster.getStatusClient()
                         .readStatuses(Node.listOperators(deployment, generation))
                         .values());
@@ -417,29 +418,25 @@ public final class Upgrade {
             throw new UserInputException(
                     "generation=" + generation + " is active, or its successor or the registry still needs it");
         }
-        if (generation <= confirmedGeneration && !waitUntilArchived(generation)) {
-            throw new UserInputException(
-                    "generation=" + generation
-                            + " holds entries that no archive has; start an archive, or accept a hole in the history with '"
-                            + ArchivePin.DECLARATION_COMMAND
-                            + "' (stop these operators instead if they run an earlier release), and run 'lucerna upgrade retire'");
+        if (generation <= confirmedGeneration) {
+            waitUntilArchived(generation);
         }
         cluster.retireGeneration(generation);
     }
 
-    /** Returns whether an archive has, or soon gets, all entries of the running operators that could shut down. */
-    private boolean waitUntilArchived(int generation) {
-        return Waits.pollUntil(
-                ARCHIVE_TIMEOUT,
-                () -> readReports(Node.listOperators(deployment, generation), StatusClient.COMMAND_TIMEOUT).stream()
-                        .noneMatch(Upgrade::isAwaitingArchive));
-    }
-
-    /** An earlier release has only the alarm. */
-    private static boolean isAwaitingArchive(OperatorReport report) {
-        return report.handoff().canShutDown()
-                && (report.handoff().hasUnarchivedEntries()
-                        || report.alarms().stream().anyMatch(alarm -> alarm.startsWith(ArchivePin.ALARM_PREFIX)));
+    private void waitUntilArchived(int generation) {
+        var check = new ArchivalCheck(generation, !deployment.listArchiveIds().isEmpty());
+        BooleanSupplier isArchived = () -> check.isArchived(
+                readReports(cluster.listOperators(), StatusClient.COMMAND_TIMEOUT),
+                cluster.getStatusClient()
+                        .readStatuses(Node.listArchives(deployment))
+                        .values());
+        if (!Waits.pollUntil(ARCHIVE_TIMEOUT, isArchived)) {
+            throw new UserInputException("generation=" + generation
+                    + " holds entries that no archive has, as far as the servers that answer know; start its operators and an archive, and repeat the command."
+                    + " Only if their disks are lost for good, accept a hole in the history with '"
+                    + ArchivePin.DECLARATION_COMMAND + "'");
+        }
     }
 
     /** Restarts the archives and gateways on this machine under another build, one at a time. */

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.launcher.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -8,6 +9,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -99,6 +101,23 @@ class DoctorTest {
                             new RequiredLinks.Endpoint(Node.REGISTRY, "port", DeploymentPlan.LOOPBACK, port, port)))
                     .getLast();
             assertThat(clockCheck.runCheck().level()).isEqualTo(expectedLevel);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void refusesTheRestartOfASilentOperatorThatMayVote() throws IOException {
+        var check = new RestartCheck(deployment);
+        Node operator = Node.listOperators(deployment, 1).getFirst();
+        assertThat(check.checkMajorityRemains(operator)).isEqualTo("it does not answer");
+
+        int statusPort = deployment.loadCluster(1).getOperator(0).statusPort();
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), statusPort), 0, "/", HttpExchange::close);
+        server.start();
+        try {
+            assertThatThrownBy(() -> check.checkMajorityRemains(operator)).hasMessageContaining("may be running");
         } finally {
             server.stop(0);
         }

@@ -11,6 +11,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
+import com.lucerna.exchange.operator.OperatorReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,15 +61,17 @@ class UpgradeChecksTest {
         List<JsonNode> laterRelease = List.of(JsonMapper.shared().valueToTree(Map.of("service", Map.of())));
         DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK);
 
-        assertThatThrownBy(() -> FirstArchive.checkArchivesAreServed(deployment, firstRelease))
+        assertThatThrownBy(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, firstRelease))
                 .hasMessageContaining("serves no archive");
-        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, laterRelease))
+        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, laterRelease))
                 .doesNotThrowAnyException();
 
+        assertThatThrownBy(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, List.of()))
+                .hasMessageContaining("no operator of the new cluster answers");
         for (int id : deployment.listArchiveIds()) {
             Files.delete(deployment.directory().resolve("archive-" + id + ".toml"));
         }
-        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, firstRelease))
+        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, firstRelease))
                 .doesNotThrowAnyException();
     }
 
@@ -78,6 +81,37 @@ class UpgradeChecksTest {
         assertThatThrownBy(() -> BuildOptions.selectRulesVersion(5, 4, 4)).hasMessageContaining("exceeds");
         assertThat(BuildOptions.selectRulesVersion(3, 4, 4)).isEqualTo(3);
         assertThat(BuildOptions.selectRulesVersion(null, 3, 3)).isEqualTo(3);
+    }
+
+    @Test
+    void retiresAClusterOnlyOnEvidenceThatItsEntriesAreArchived() {
+        var check = new ArchivalCheck(1, /* hasArchives= */ true);
+        OperatorReport oldReport = OperatorReport.fromJson("""
+                {"generation": 1, "execution": {"isLoaded": true, "position": 50}, "alarms": [],
+                 "handoff": {"phase": "COMMITTED", "generation": 2, "canShutDown": true}}
+                """);
+
+        assertThat(check.isArchived(List.of(), createArchiveStatuses(90))).isFalse();
+        assertThat(check.isArchived(List.of(oldReport), List.of())).isFalse();
+        assertThat(check.isArchived(List.of(oldReport), createArchiveStatuses(49)))
+                .isFalse();
+        assertThat(check.isArchived(List.of(oldReport), createArchiveStatuses(50)))
+                .isTrue();
+        assertThat(check.isArchived(List.of(createSuccessorReport(80, 40)), List.of()))
+                .isFalse();
+        assertThat(check.isArchived(List.of(createSuccessorReport(90, 80)), List.of()))
+                .isTrue();
+    }
+
+    private static List<JsonNode> createArchiveStatuses(long archivedPosition) {
+        return List.of(JsonMapper.shared().valueToTree(Map.of("archivedPosition", archivedPosition)));
+    }
+
+    private static OperatorReport createSuccessorReport(long verifiedPosition, long releasedPosition) {
+        return OperatorReport.fromJson("""
+                {"generation": 2, "isActiveCluster": true, "verifiedPosition": %d,
+                 "archives": {"watermark": {"mode": "EXPECTED", "position": %d}, "slots": []}}
+                """.formatted(verifiedPosition, releasedPosition));
     }
 
     private void claimDirectory(int generation) throws IOException {
