@@ -125,7 +125,6 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
         driver.advanceTime(outageMs);
         reportPrice(1, 100);
         assertThat(withdrawCash(A)).isEqualTo(ResultCode.NO_MARK_PRICE);
-        assertThat(driver.queryAccount(A).withdrawable()).isZero();
         assertThat(withdrawCash(B)).isEqualTo(ResultCode.OK);
 
         reportPrice(2, 100);

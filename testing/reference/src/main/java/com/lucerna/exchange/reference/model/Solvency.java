@@ -121,7 +121,7 @@ final class Solvency {
             held = deficit;
         }
         long equity = account.computeEquity();
-        return equity <= reserve || state.hasOutdatedPosition(account)
+        return equity <= reserve
                 ? 0
                 : Math.max(0, Math.min(account.cash - account.computeOwedFunding(), equity - reserve - held));
     }

@@ -7,7 +7,6 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
-import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
@@ -140,7 +139,7 @@ public final class GainHold {
     long computeHeldAmount(long account) {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         if (accountId > Limits.FEE_ACCOUNT_ID) {
-            return OutagePrices.hasOutdatedPosition(state, account) ? Long.MAX_VALUE : computeHeldGain(account);
+            return computeHeldGain(account);
         }
         if (isActive()) {
             return AccountRecord.CASH.get(account);
