@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** The markets settle one by one, and a halt does not stop the collection of a shortfall.
 
-**Fix.** The runbook says to add such haircuts back. The statement has their rows. In the tester's run that gives the right 1,390.
+**Fix.** `settle-market` takes all markets in one command, so their prices take effect in one input. At first the runbook said to add such haircuts back by hand.
 
-**Cost.** One more correction by hand.
+**Cost.** None.
 
-**Test.** None: only the manual's text changed.
+**Test.** `MigrationRunbookTest.hedgedTraderIsNotLiquidatedBetweenTwoSettlements`.

@@ -388,7 +388,12 @@ final class Collusion implements AutoCloseable {
         long amount = driver.queryAccount(accountId).withdrawable();
         assertThat(driver.sendCommand(accountId, Commands.encodeWithdraw(amount))
                         .code())
-                .isIn(ResultCode.OK, ResultCode.INVALID_AMOUNT, ResultCode.MARKET_MODE, ResultCode.NO_MARK_PRICE, ResultCode.IN_LIQUIDATION);
+                .isIn(
+                        ResultCode.OK,
+                        ResultCode.INVALID_AMOUNT,
+                        ResultCode.MARKET_MODE,
+                        ResultCode.NO_MARK_PRICE,
+                        ResultCode.IN_LIQUIDATION);
     }
 
     private void reportPrices() {

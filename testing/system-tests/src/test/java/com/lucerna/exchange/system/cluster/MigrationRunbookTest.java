@@ -19,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** The runbook that moves the balances of a compromised exchange to a new one. */
@@ -39,8 +40,7 @@ final class MigrationRunbookTest extends RunbookFixture {
             assertThat(buyer.withdraw(withdrawnUnits).code()).isEqualTo(ResultCode.OK);
 
             runbooks.setVariable("ACCOUNT", buyer.getAccount().accountId())
-                    .setVariable(
-                            "PRICE", buyer.getMarkets().getFirst().parameters().toPrice(TestExchange.PRICE_TICKS))
+                    .setVariable("SETTLEMENTS", formatSettlements(buyer, PRICE_TICKS))
                     .runBlock(SECTION, 0);
             Waits.waitUntil(
                     "the market is delisted",
@@ -93,17 +93,24 @@ final class MigrationRunbookTest extends RunbookFixture {
                     .extracting(AccountState.Position::lots)
                     .containsExactlyInAnyOrder(1_000L, -1_000L);
 
-            for (MarketState market : hedged.getMarkets()) {
-                runbooks.setVariable("MARKET", market.parameters().symbol())
-                        .setVariable("PRICE", market.parameters().toPrice(PRICE_TICKS * 8 / 10))
-                        .runBlock(SECTION, 0);
-            }
+            long makerCash = maker.getAccount().cash();
+            runbooks.setVariable("SETTLEMENTS", formatSettlements(hedged, PRICE_TICKS * 6 / 10))
+                    .runBlock(SECTION, 0);
             Waits.waitUntil(
                     "both markets are delisted",
                     TIMEOUT,
                     () -> hedged.getMarkets().stream().allMatch(market -> market.mode() == MarketMode.DELISTED));
             assertThat(hedged.getAccount().cash()).isEqualTo(account.cash());
+            assertThat(maker.getAccount().cash()).isEqualTo(makerCash);
         }
+    }
+
+    private static String formatSettlements(ExchangeClient client, long priceTicks) {
+        return client.getMarkets().stream()
+                .map(MarketState::parameters)
+                .map(market ->
+                        market.symbol() + " " + market.toPrice(priceTicks).toPlainString())
+                .collect(Collectors.joining(" "));
     }
 
     private static BigDecimal readAmount(String output, String prefix) {
