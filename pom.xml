@@ -129,6 +129,7 @@
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <properties><configurationParameters>junit.jupiter.execution.timeout.default = 20m</configurationParameters></properties>
         </configuration>
       </plugin>
       <plugin>

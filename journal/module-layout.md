@@ -47,3 +47,17 @@ once, with its range. Binding would name it in a file record, in a check and in 
 
 Of 79 variants of a workload, `lucerna.toml` and `settings.toml`, as editors and people save them, none was misread.
 Two things were fixed: a no-break space gave only "Unknown token", and an empty workload name was accepted.
+
+## Replication formats and offline tools
+
+The archive imported 21 classes of the operator, a library depended on `core/checkpoint`, and the launcher, a "client", depended on three servers.
+
+| Move | Reason |
+| --- | --- |
+| `core/checkpoint` to `libraries/checkpoint` | The settlement library needs it, and it depends on no other module |
+| Entries, cluster state, snapshot files and operator links to `core/replication` | Operators, archives and the offline tools all read them |
+| `replay/` to `tools/replay`, and the launcher to `tools/launcher` | No running operator uses them |
+
+After these moves, the renames and the `Rules` record, the traces of simulator seeds 1 to 12 (4,301 lines) equalled those of b9a7f895,
+apart from renamed words, object addresses and wall time. They were compared once, and not after each commit. `tools/replay` and the archive
+still depend on the operator for its settings and genesis, and the three clients that fetch logs were not merged.

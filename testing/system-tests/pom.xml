@@ -25,6 +25,18 @@
             <LUCERNA_SERVER_OPTIONS>-XX:-UseZGC -XX:+UseSerialGC -Xms64m -XX:-AlwaysPreTouch -Dlucerna.warmup=false -Dlucerna.cpu.placement=false</LUCERNA_SERVER_OPTIONS>
           </environmentVariables>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration><excludedGroups>timed</excludedGroups></configuration>
+          </execution>
+          <!-- A test of a promised time limit runs after the others, and alone. -->
+          <execution>
+            <id>timed</id>
+            <goals><goal>test</goal></goals>
+            <configuration><groups>timed</groups><forkCount>1</forkCount></configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -104,6 +105,7 @@ final class ReleaseUpgradeTest {
     }
 
     @Test
+    @Tag("timed")
     void upgradesEveryServerWhileBothSdksTrade() throws Exception {
         release.runCommand(directory, "cluster up");
         Deployment deployment = Deployment.load(directory);
