@@ -28,14 +28,14 @@ public final class EntryChecks {
     private final Markets markets;
     private final Accounts accounts;
     private final MarginCalculator margin;
-    private final FillOrKillCheck fillOrKill;
+    private final MatchSimulator simulator;
 
     public EntryChecks(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
         this.state = state;
         markets = state.markets;
         accounts = state.accounts;
         this.margin = margin;
-        fillOrKill = new FillOrKillCheck(state, margin, result, budget);
+        simulator = new MatchSimulator(state, margin, result, budget);
     }
 
     /** Returns the first failure. It gives a market order its price, and cuts a reduce-only order's lots. */
@@ -67,7 +67,7 @@ public final class EntryChecks {
             return ResultCode.INSUFFICIENT_MARGIN;
         }
         boolean isFillOrKill = OrderRecord.unpackTimeInForce(request.attributes) == TimeInForce.FOK.value();
-        return isFillOrKill && !fillOrKill.wouldFill(request, position, market)
+        return isFillOrKill && !simulator.wouldFill(request, position, market)
                 ? ResultCode.FILL_OR_KILL_UNFILLED
                 : ResultCode.OK;
     }
@@ -90,7 +90,7 @@ public final class EntryChecks {
                 || (state.getSteadyMs() - MarketRecord.RESUME_TIME_MS.get(market.record) < PARTIAL_FILL_DEFERRAL_MS
                         && state.getSteadyMs() < deferralDeadlineMs
                         && margin.meetsMaintenanceMargin(account));
-        return fillOrKill.wouldFailFillCheck(request, position, market, defersPartialFill ? request.lots : 0);
+        return simulator.wouldFailFillCheck(request, position, market, defersPartialFill ? request.lots : 0);
     }
 
     /** The checks of a new order with a trigger, which holds no margin until it fires. */

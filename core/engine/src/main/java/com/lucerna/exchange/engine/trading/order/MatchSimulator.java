@@ -17,7 +17,7 @@ import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of {@link Matcher} without changing anything, to find whether an order would fill whole, or fail its fill check. */
-final class FillOrKillCheck {
+final class MatchSimulator {
     private static final int TAKER = 0;
     private static final int SLOT_BITS = 11;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -42,7 +42,7 @@ final class FillOrKillCheck {
     private int makerCount;
     private int remainingLots;
 
-    FillOrKillCheck(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
+    MatchSimulator(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
         this.state = state;
         this.margin = margin;
         this.result = result;
