@@ -9,7 +9,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-audit-02](bugs/fifth-audit-02-late-answer-with-stalled-majority.md) | open | A request waits over 1 s for its answer while a majority's disks are stalled |
 | [fifth-sdk-05](bugs/fifth-sdk-05-partial-ticker-during-replay.md) | open | A restarted gateway serves a partial ticker while fills are replayed |
 | [fifth-servers-01](bugs/fifth-servers-01-accept-loss-exceeds-mirror-body.md) | open | A very large loss cannot be accepted with a separate mirror |
-| [fifth-time-02](bugs/fifth-time-02-expired-deferral-deadline.md) | open | A stop with an expired deferral deadline does not wait |
+| [fifth-time-02](bugs/fifth-time-02-expired-deferral-deadline.md) | fixed | A stop with an expired deferral deadline does not wait |
 | [fifth-time-03](bugs/fifth-time-03-restart-beyond-a-fast-clock.md) | open | A restart with a clock beyond a fast one moves the median at once |
 | [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
 | [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
@@ -29,7 +29,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [lead-clock-step-cancels-absent-session](bugs/lead-clock-step-cancels-absent-session.md) | open | A forward step of the clocks counts toward the disconnect grace period |
 | [lead-request-lifetime](bugs/lead-request-lifetime.md) | open | A request that is stamped during a wrong clock step keeps that step as its lifetime |
 | [lead-restart-between-two-clocks](bugs/lead-restart-between-two-clocks.md) | open | A restart confirms a step that is smaller than the error of a fast clock |
-| [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | open | A stop order is cancelled with `MARGIN` after a gap in the prices |
+| [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | fixed | A stop order is cancelled with `MARGIN` after a gap in the prices |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
 | [record-03-unanswered-login-takes-session](bugs/record-03-unanswered-login-takes-session.md) | open | A login without a reply can take the session |

@@ -1,6 +1,8 @@
 # fifth-time-02: a stop with an expired deferral deadline does not wait
 
-State: open.
+State: fixed.
+
+Rules version 5 [keeps the remainder](../stops-and-entry-checks.md) and has no deadline. The rest of this page describes version 4.
 
 **Found by** an independent model tester, on real processes.
 

@@ -1,6 +1,8 @@
 # lead-stop-cancelled: a stop order is cancelled with `MARGIN` after a gap in the prices
 
-State: open.
+State: fixed.
+
+Rules version 5 [keeps the remainder](../stops-and-entry-checks.md) and has no deadline. The rest of this page describes version 4.
 
 The reported case is fixed. What stays open is the remainder of a stop that fills in part while the other market is stale.
 

@@ -106,6 +106,9 @@
       <validValue name="TRIGGER_REJECTED">14</validValue>
       <validValue name="MATCH_LIMIT">15</validValue>
       <validValue name="DELISTING" sinceVersion="2">16</validValue>
+      <validValue name="PRICE_BAND" sinceVersion="4">17</validValue>
+      <validValue name="LIMIT_EXCEEDED" sinceVersion="4">18</validValue>
+      <validValue name="POST_ONLY_WOULD_CROSS" sinceVersion="4">19</validValue>
     </enum>
     <enum name="FillKind" encodingType="uint8">
       <validValue name="MAKER">0</validValue>
@@ -309,7 +312,8 @@
   <!-- ===== Result (40), on the GATEWAY route ===== -->
   <!-- position is the input position of the batch that first executed the request. For an order, value is its filled
        notional. A resend gets the same Result under the present connectionId, but with a workCount of 0.
-       workCount is the number of match steps that the command took. -->
+       workCount is the number of match steps that the command took. reason is why the order closed, and otherwise PLACED.
+       isRetry marks a web order that repeats an earlier request exactly, and so has placed nothing. -->
   <sbe:message name="Result" id="40">
     <field name="sessionId" id="1" type="int32"/>
     <field name="connectionId" id="2" type="int32"/>
@@ -323,6 +327,8 @@
     <field name="value" id="10" type="int64"/>
     <field name="timeMs" id="11" type="OptionalInt64" sinceVersion="2"/>
     <field name="workCount" id="12" type="OptionalInt32" sinceVersion="2"/>
+    <field name="reason" id="13" type="OrderReason" sinceVersion="4"/>
+    <field name="isRetry" id="14" type="Flag" sinceVersion="4"/>
   </sbe:message>
 
   <!-- ===== Market stream (50-59), on the MARKET route. sequence starts at 1 and has no gaps ===== -->

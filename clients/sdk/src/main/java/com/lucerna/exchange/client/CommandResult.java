@@ -1,5 +1,7 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -10,6 +12,8 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
  * @param position the input position at which the command executed
  * @param value an order's filled notional, or the lifetime total of a withdrawal
  * @param timeMs the log time of the execution, or 0 before rules version 3
+ * @param reason why the order closed, and otherwise {@code PLACED}; {@code NULL_VAL} before rules version 5
+ * @param isRetry whether a web order repeated an earlier request exactly, and so placed nothing
  */
 public record CommandResult(
         long sequence,
@@ -20,7 +24,9 @@ public record CommandResult(
         long filledLots,
         long remainingLots,
         long value,
-        long timeMs) {
+        long timeMs,
+        OrderReason reason,
+        boolean isRetry) {
     public static CommandResult decode(ResultDecoder result) {
         return new CommandResult(
                 result.sequence(),
@@ -31,7 +37,9 @@ public record CommandResult(
                 result.filledLots(),
                 result.remainingLots(),
                 result.value(),
-                result.timeMs());
+                result.timeMs(),
+                result.reason(),
+                result.isRetry() == Flag.YES);
     }
 
     public boolean isOk() {

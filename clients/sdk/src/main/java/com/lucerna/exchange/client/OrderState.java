@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /**
@@ -49,13 +50,21 @@ public record OrderState(
         return isMarket ? 0 : priceTicks;
     }
 
+    /** Returns why the order ended with lots unfilled, if it has and the exchange reported the reason. */
+    public Optional<OrderReason> findCancelReason() {
+        boolean isKnown = reason != OrderReason.NULL_VAL && reason != OrderReason.PLACED;
+        return status == OrderStatus.CANCELLED && isKnown ? Optional.of(reason) : Optional.empty();
+    }
+
     /** Returns this order with another price and total quantity. */
     public OrderState withTerms(long newPriceTicks, long newQuantityLots) {
-        return createCopy(orderId, status, newPriceTicks, newQuantityLots, filledLots, filledNotional, updateTimeMs);
+        return createCopy(
+                orderId, status, newPriceTicks, newQuantityLots, filledLots, filledNotional, updateTimeMs, reason);
     }
 
     public OrderState withExecution(OrderStatus newStatus, long newFilledLots, long newFilledNotional) {
-        return createCopy(orderId, newStatus, priceTicks, quantityLots, newFilledLots, newFilledNotional, updateTimeMs);
+        return createCopy(
+                orderId, newStatus, priceTicks, quantityLots, newFilledLots, newFilledNotional, updateTimeMs, reason);
     }
 
     /** Returns this order as the result of placing, amending or cancelling it describes it. */
@@ -69,12 +78,20 @@ public record OrderState(
                 totalLots,
                 result.filledLots(),
                 result.value(),
-                result.timeMs());
+                result.timeMs(),
+                result.reason());
     }
 
     /** An order that gets its id here is created at {@code timeMs}. */
     private OrderState createCopy(
-            long id, OrderStatus newStatus, long price, long quantity, long filled, long notional, long timeMs) {
+            long id,
+            OrderStatus newStatus,
+            long price,
+            long quantity,
+            long filled,
+            long notional,
+            long timeMs,
+            OrderReason newReason) {
         return new OrderState(
                 id,
                 clientOrderId,
@@ -93,7 +110,7 @@ public record OrderState(
                 expireTimeMs,
                 id == orderId ? createTimeMs : timeMs,
                 timeMs,
-                reason,
+                newReason,
                 requestedLots,
                 selfTradeMode,
                 triggerKind,

@@ -127,7 +127,7 @@ public record Rules(int version) {
     }
 
     public boolean recordsResumeTime() {
-        return version >= RulesVersion.V4;
+        return version == RulesVersion.V4;
     }
 
     public boolean clearsFundingSamplesOnPriceOverride() {
@@ -214,6 +214,30 @@ public record Rules(int version) {
 
     public boolean chargesRejectedTriggers() {
         return version >= RulesVersion.V3;
+    }
+
+    public boolean checksFillsOnEntry() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean countsTrimmedMakersInDryRun() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean keepsStopRemainders() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean reportsCloseReasons() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean hasPositionLimitCode() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean hasIdempotencyTable() {
+        return version >= RulesVersion.V5;
     }
 
     // Liquidation

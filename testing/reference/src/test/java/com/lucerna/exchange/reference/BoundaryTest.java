@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -91,8 +90,7 @@ final class BoundaryTest extends ScenarioSupport {
         createAmpleTraders(B);
         executeTrade(A, B, 100, 100);
         placeOrder(B, Side.BUY, 100, 89.99);
-        assertThat(placeOrder(A, Side.SELL, 100, 80).filledLots()).isZero();
-        assertThat(takeCancelReasons()).containsExactly(OrderReason.MARGIN);
+        assertThat(placeOrder(A, Side.SELL, 100, 80).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
 
         placeOrder(B, Side.BUY, 100, 90);
         assertThat(placeOrder(A, Side.SELL, 100, 80).filledLots()).isEqualTo(100);

@@ -43,10 +43,13 @@ final class BoundedWorkTest extends ScenarioSupport {
         driver.administerExchange(new MarketParameters(2).encodeCommand());
         reportPrice(2, 100);
         createAmpleTraders(A, B);
+        createAmpleTraders(C);
+        sendCommands(C, 2, index -> new OrderRequest(index + 1, Side.BUY, 1000, 9000).encodeCommand());
         sendCommands(A, 1000, _ -> encodeStop(1));
         driver.sendCommand(B, encodeStop(2));
         driver.sendCommand(ORACLE, Commands.encodePriceReport(new TreeMap<>(Map.of(1, 9000L, 2, 9000L))));
-        assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(969);
+        // A slice has 22 orders of one step.
+        assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(979);
         assertThat(driver.queryAccount(B).openOrderCount()).isZero();
     }
 

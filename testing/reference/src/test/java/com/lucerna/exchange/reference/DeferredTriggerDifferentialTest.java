@@ -44,9 +44,15 @@ final class DeferredTriggerDifferentialTest {
     }
 
     private static void compareEngines(int seed, long firstIndexTimeoutMs) {
+        compareEngines(seed, firstIndexTimeoutMs, RulesVersion.V4);
+        compareEngines(seed, firstIndexTimeoutMs, RulesVersion.CURRENT);
+    }
+
+    private static void compareEngines(int seed, long firstIndexTimeoutMs, int rulesVersion) {
         var draws = new Draws(seed);
         var executor = new StreamAuditor(new ComparingExecutor(3 + seed % 8));
         try (var driver = new ExchangeDriver(executor)) {
+            executor.setRulesVersion(rulesVersion);
             openPositions(driver, firstIndexTimeoutMs);
             for (int index = 0; index < BATCH_COUNT; index++) {
                 driver.setTimeMs(driver.getTimeMs() + (draws.drawChance(0.01) ? 6_000 : draws.pickOne(0, 10, 300)));
@@ -56,7 +62,7 @@ final class DeferredTriggerDifferentialTest {
                 if (draws.drawChance(0.01)) {
                     executor.setRulesVersion(RulesVersion.V3);
                     driver.executeInputs();
-                    executor.setRulesVersion(RulesVersion.V4);
+                    executor.setRulesVersion(rulesVersion);
                 }
                 driver.executeInputs(
                         driver.encodeNextRequests(

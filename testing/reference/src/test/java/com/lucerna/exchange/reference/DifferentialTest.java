@@ -74,6 +74,12 @@ final class DifferentialTest {
                 .collect(Collectors.toCollection(ArrayList::new));
         // LimitsTest covers these, which need hundreds or thousands of commands of one kind.
         expected.removeAll(List.of(IgnoreReason.WINDOW_FULL, OrderReason.MATCH_LIMIT));
+        // StopRemainderScenarioTest covers these, which need a stop that fails a particular entry check.
+        expected.removeAll(List.of(OrderReason.PRICE_BAND, OrderReason.POST_ONLY_WOULD_CROSS));
+        expected.removeAll(
+                rulesVersion < RulesVersion.V5
+                        ? List.of(ResultCode.POSITION_LIMIT_EXCEEDED, OrderReason.LIMIT_EXCEEDED)
+                        : List.of(OrderReason.TRIGGER_REJECTED));
         assertThat(coverage).containsAll(expected);
     }
 

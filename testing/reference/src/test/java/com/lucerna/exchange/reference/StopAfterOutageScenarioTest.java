@@ -2,7 +2,6 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -109,7 +108,8 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void partialFillWaitsForAtMostFiveSeconds() {
+    void partialFillWaitsForAtMostFiveSecondsUnderRulesVersion4() {
+        executor.setRulesVersion(4);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         assertThat(getPositionLots(A)).isEqualTo(100);
@@ -121,7 +121,8 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
 
     @ParameterizedTest(name = "isRetriedWhileStale={0}")
     @ValueSource(booleans = {false, true})
-    void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFill(boolean isRetriedWhileStale) {
+    void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFillUnderRulesVersion4(boolean isRetriedWhileStale) {
+        executor.setRulesVersion(4);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.advanceTimeWithoutOutage(11_000);
@@ -135,7 +136,8 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFill() {
+    void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFillUnderRulesVersion4() {
+        executor.setRulesVersion(4);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
@@ -170,18 +172,16 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "fifth-time-02", message = "lots after the second outage")
     void partialFillIsDeferredAgainAfterAnOutageDuringItsDeferral() {
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         reportFirstMarketAfterOutage();
         reportPrice(2, 100);
 
-        assertThat(getPositionLots(A)).as("lots after the second outage").isZero();
+        assertStopFilled();
     }
 
     @Test
-    @ExpectedFailure(bug = "lead-stop-cancelled", message = "reasons of the cancels")
     void remainderOfAPartlyFilledStopSurvivesALastingStaleMarket() {
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
@@ -193,7 +193,8 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void deferredStopFillsInPartBeforeALiquidation() {
+    void deferredStopFillsInPartBeforeALiquidationUnderRulesVersion4() {
+        executor.setRulesVersion(4);
         placeOrder(B, Side.BUY, 90, 98.5);
         driver.advanceTimeWithoutOutage(20_000);
         reportPrice(1, 98);
@@ -208,7 +209,8 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void deferredStopTakesOnlyABidAtTheIndexWhileTheOtherMarketIsStale() {
+    void deferredStopTakesOnlyABidAtTheIndexWhileTheOtherMarketIsStaleUnderRulesVersion4() {
+        executor.setRulesVersion(4);
         reportFirstMarketAfterOutage();
         driver.advanceTime(6_000);
         reportPrice(1, 98);
@@ -233,6 +235,19 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void stopFillsInPartAtTheEndOfTheGracePeriod() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTimeWithoutOutage(29_000);
+        reportPrice(1, 98);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        driver.advanceTime(1_000);
+        assertThat(getPositionLots(A)).isEqualTo(10);
+        reportPrice(2, 100);
+        assertStopFilled();
+    }
+
+    @Test
     void deferredStopCanBeCancelled() {
         reportFirstMarketAfterOutage();
         driver.sendCommand(A, Commands.encodeCancel(stopId, ""));
@@ -252,7 +267,8 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void retriesAreSlicedAndFollowTheStopOfAnotherAccount() {
+    void retriesAreSlicedAndFollowTheStopOfAnotherAccountUnderRulesVersion4() {
+        executor.setRulesVersion(4);
         createAmpleTraders(C);
         executeTrade(C, B, 1, 100);
         placeSellStop(C, 1, 97.95);

@@ -49,7 +49,8 @@ public final class HistoryCommand implements Subcommand {
                     "quantity",
                     "filled",
                     "status",
-                    "trigger_price");
+                    "trigger_price",
+                    "cancel_reason");
             readPeriod(
                     history,
                     HistoryQuery.ORDERS
@@ -69,7 +70,8 @@ public final class HistoryCommand implements Subcommand {
                                 market.toQuantity(order.quantityLots()),
                                 market.toQuantity(order.filledLots()),
                                 order.status(),
-                                market.toPrice(order.triggerPriceTicks()));
+                                market.toPrice(order.triggerPriceTicks()),
+                                order.findCancelReason().map(Enum::name).orElse(""));
                     });
         }
     }

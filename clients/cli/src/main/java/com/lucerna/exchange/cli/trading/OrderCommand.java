@@ -7,6 +7,8 @@ import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,10 @@ public final class OrderCommand implements Subcommand {
     static String describeOrder(CommandResult result, MarketParameters market) {
         return "order " + result.orderId() + " " + result.status() + " filled="
                 + market.toQuantity(result.filledLots()).toPlainString() + " remaining="
-                + market.toQuantity(result.remainingLots()).toPlainString();
+                + market.toQuantity(result.remainingLots()).toPlainString()
+                + (result.status() == OrderStatus.CANCELLED && result.reason() != OrderReason.NULL_VAL
+                        ? " reason=" + result.reason()
+                        : "");
     }
 
     @Command(name = "amend", description = "Change the price or the total quantity of an order.")

@@ -79,6 +79,9 @@ public final class ExchangeState {
             unconfirmedStep.endStep(/* isUndone= */ true);
         }
         if (rulesVersion < rules.version()) {
+            if (rulesVersion < RulesVersion.V5) {
+                knownOrders.clearUntriggeredFills();
+            }
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();
                 knownOrders.clearPressureAttributes();
@@ -93,10 +96,10 @@ public final class ExchangeState {
                 knownOrders.clearLaterFields();
                 unconfirmedStep.shiftDeadlines(getNowMs() - getSteadyMs());
                 markets.shiftPriceTimes(getNowMs() - getSteadyMs());
-                sessions.results.clearTimes();
             }
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
+            sessions.results.clearLaterFields(new Rules(rulesVersion));
             if (rulesVersion < RulesVersion.V3) {
                 // The phases of a haircut become a ranking without requested queues, which leads to a new scan.
                 GlobalRecord.SCAN_PHASE.set(global, Math.min(GlobalRecord.SCAN_PHASE.get(global), ScanPhases.RANKING));

@@ -34,6 +34,7 @@ public final class LastOrderEvents {
     public void recordUpdate(long order, int newStatus) {
         if (!isTracking()
                 || (newStatus != OrderRecord.STATUS_OPEN
+                        && newStatus != OrderRecord.STATUS_UNTRIGGERED
                         && !OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID))) {
             return;
         }

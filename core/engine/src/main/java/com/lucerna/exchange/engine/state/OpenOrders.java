@@ -119,6 +119,11 @@ public final class OpenOrders {
                 : OrderRecord.getStatus(order);
     }
 
+    /** Returns the close reason that goes with {@link #getVisibleStatus}. */
+    public OrderReason getVisibleReason(long order) {
+        return OrderRecord.isOpen(order) && isVoided(order) ? getVoidReason(order) : lastEvents.getCloseReason(order);
+    }
+
     /** Returns the reason of the mass cancel that covers a voided order. */
     public OrderReason getVoidReason(long order) {
         return OrderReason.get((short) PositionRecord.getVoidReason(getPosition(order), OrderRecord.getSide(order)));
@@ -222,6 +227,15 @@ public final class OpenOrders {
         PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), -1);
         unindexTrigger(order, market);
         OrderRecord.setStatus(order, OrderRecord.STATUS_OPEN);
+    }
+
+    /** Undoes {@link #releaseTrigger} for an order that is not in the book, and defers it until {@code retryRound}. */
+    public void restoreTrigger(long order, Market market, long retryRound) {
+        orders.prepareWrite(order);
+        PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), 1);
+        OrderRecord.setStatus(order, OrderRecord.STATUS_UNTRIGGERED);
+        OrderRecord.RETRY_ROUND.set(order, retryRound);
+        indexTrigger(order, market);
     }
 
     /** Defers an untriggered order until {@code retryRound}, or with 0 makes it await its trigger price again. */

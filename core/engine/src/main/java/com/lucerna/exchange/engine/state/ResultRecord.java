@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
@@ -20,11 +21,16 @@ public final class ResultRecord {
     public static final Field.Int32 FILLED_LOTS = LAYOUT.addInt32("filledLots");
     public static final Field.Int32 REMAINING_LOTS = LAYOUT.addInt32("remainingLots");
     public static final Field.Uint48 TIME_MS = LAYOUT.addUint48("timeMs");
+    /** The result code, and from rules version 5 {@link #RETRY_FLAG}. */
     public static final Field.Uint8 CODE = LAYOUT.addUint8("code");
+    /** The order status, and from rules version 5 the close reason at {@link #REASON_SHIFT}. */
     public static final Field.Uint8 STATUS = LAYOUT.addUint8("status");
 
     /** The word of the time, the code and the status. */
     static final Field.Int64 OUTCOME = new Field.Int64("outcome", TIME_MS.offset());
+
+    public static final int RETRY_FLAG = 0x80;
+    public static final int REASON_SHIFT = 3;
 
     static final int SLOT_BYTES = LAYOUT.getRecordBytes() - SEQUENCE.offset();
 
@@ -42,6 +48,35 @@ public final class ResultRecord {
             .introduceFields(RulesVersion.V3, TIME_MS);
 
     private ResultRecord() {}
+
+    public static int getCode(long result) {
+        return CODE.get(result) & ~RETRY_FLAG;
+    }
+
+    public static boolean isRetry(long result) {
+        return (CODE.get(result) & RETRY_FLAG) != 0;
+    }
+
+    public static int getStatus(long result) {
+        return STATUS.get(result) & ((1 << REASON_SHIFT) - 1);
+    }
+
+    public static int getReason(long result) {
+        return STATUS.get(result) >>> REASON_SHIFT;
+    }
+
+    /** Clears what {@code rules} do not store. */
+    static void clearLaterFields(long result, Rules rules) {
+        if (!rules.hasIdempotencyTable()) {
+            CODE.set(result, getCode(result));
+        }
+        if (!rules.reportsCloseReasons()) {
+            STATUS.set(result, getStatus(result));
+        }
+        if (!rules.storesResultTime()) {
+            TIME_MS.set(result, 0);
+        }
+    }
 
     /** Copies the fields that a slot holds. */
     public static void copySlot(long source, long target) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.state;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -162,12 +163,12 @@ public final class StoredResults {
         }
     }
 
-    /** Prepares a return to rules version 2, which stores no times. */
-    void clearTimes() {
+    /** Prepares a return to the earlier {@code rules}. */
+    void clearLaterFields(Rules rules) {
         for (int index = 1; index < blocks.getIndexLimit(); index++) {
             blocks.prepareWrite(getBlock(index));
             for (int slot = 0; slot < SLOTS_PER_BLOCK; slot++) {
-                ResultRecord.TIME_MS.set(getResult(getBlock(index), slot), 0);
+                ResultRecord.clearLaterFields(getResult(getBlock(index), slot), rules);
             }
         }
     }

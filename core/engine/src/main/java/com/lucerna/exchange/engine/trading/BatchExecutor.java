@@ -77,7 +77,7 @@ public final class BatchExecutor {
         input = new InputBuffer(state);
         prefetcher = new InputPrefetcher(state, input);
         events = new EventWriter(state);
-        CommandResult result = new CommandResult();
+        CommandResult result = new CommandResult(state);
         MarginCalculator margin = new MarginCalculator(state);
         GainHold hold = new GainHold(state);
         stepBudget = new StepBudget(state);
@@ -85,7 +85,7 @@ public final class BatchExecutor {
         remover = new OrderRemover(state, events, result);
         Matcher matcher = new Matcher(state, margin, ledger, remover, events, result, stepBudget);
         EntryChecks entryChecks = new EntryChecks(state, margin, result, stepBudget);
-        triggers = new Triggers(state, entryChecks, matcher, remover, result);
+        triggers = new Triggers(state, margin, entryChecks, matcher, remover, result);
         massCancels = new MassCancels(state, remover, result);
         funding = new Funding(state, hold, events);
         PriceOracle oracle = new PriceOracle(state, funding, hold, events);
@@ -125,8 +125,13 @@ public final class BatchExecutor {
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
         boolean hasInputs = input.countMessages(list, length) > 0;
+        boolean wasInGracePeriod = OutageGrace.isActive(state);
         advanceClocks(timeMs, list + MessageList.LENGTH_BYTES, hasInputs ? list + length : list);
         previousServedTimeMs = OutageGrace.recordService(state);
+        if (wasInGracePeriod && !OutageGrace.isActive(state) && state.getRules().waitsForPricesAfterOutage()) {
+            triggers.beginRetryRound();
+        }
+
         if (state.getRules().tracksLastOrderEvents()) {
             state.lastOrderEvents.startTracking();
         }

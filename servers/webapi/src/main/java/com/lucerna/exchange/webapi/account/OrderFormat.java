@@ -10,10 +10,21 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.market.Market;
+import java.util.EnumSet;
+import java.util.Set;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes orders in the API's vocabulary. A value that the exchange did not report is left out. */
 public final class OrderFormat {
+    private static final Set<OrderReason> ENTRY_CHECK_REASONS = EnumSet.of(
+            OrderReason.TRIGGER_REJECTED,
+            OrderReason.PRICE_BAND,
+            OrderReason.REDUCE_ONLY,
+            OrderReason.LIMIT_EXCEEDED,
+            OrderReason.POST_ONLY_WOULD_CROSS,
+            OrderReason.MARGIN,
+            OrderReason.UNFILLED_REMAINDER);
+
     private OrderFormat() {}
 
     public static ObjectNode formatOrder(OrderState order, Market market) {
@@ -65,7 +76,7 @@ public final class OrderFormat {
                 .put("algoStatus", formatAlgoStatus(order))
                 .put("quantity", market.formatQuantity(order.quantityLots()))
                 .put("triggerPrice", market.formatPrice(order.triggerPriceTicks()))
-                .put("actualOrderId", order.hasTriggered() ? Long.toString(order.orderId()) : "")
+                .put("actualOrderId", hasFired(order) ? Long.toString(order.orderId()) : "")
                 .put("actualPrice", market.formatAveragePrice(order.filledNotional(), order.filledLots()))
                 .put("actualQty", market.formatQuantity(order.filledLots()));
         return addExecution(reply, market, order.filledLots(), order.filledNotional());
@@ -91,6 +102,7 @@ public final class OrderFormat {
         if (order.timeInForce() != TimeInForce.GTD || order.expireTimeMs() != 0) {
             reply.put("goodTillDate", order.expireTimeMs());
         }
+        order.findCancelReason().ifPresent(reason -> reply.put("cancelReason", reason.name()));
         if (order.createTimeMs() != 0) {
             reply.put(createTimeName, order.createTimeMs());
         }
@@ -120,8 +132,14 @@ public final class OrderFormat {
             case UNTRIGGERED -> "NEW";
             case OPEN -> "TRIGGERING";
             case FILLED -> "FINISHED";
-            default -> order.reason() == OrderReason.TRIGGER_REJECTED ? "REJECTED" : formatStatus(order);
+            default ->
+                !hasFired(order) && ENTRY_CHECK_REASONS.contains(order.reason()) ? "REJECTED" : formatStatus(order);
         };
+    }
+
+    /** An order that has filled in part can be untriggered again. */
+    private static boolean hasFired(OrderState order) {
+        return order.hasTriggered() || order.filledLots() > 0;
     }
 
     private static String formatType(OrderState order) {

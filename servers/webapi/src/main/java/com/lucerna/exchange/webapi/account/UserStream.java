@@ -38,6 +38,7 @@ public final class UserStream {
     private static final Map<String, String> ORDER_FIELDS = Map.ofEntries(
             Map.entry("symbol", "s"),
             Map.entry("clientOrderId", "c"),
+            Map.entry("cancelReason", "cancelReason"),
             Map.entry("side", "S"),
             Map.entry("type", "o"),
             Map.entry("origType", "ot"),
@@ -220,7 +221,7 @@ public final class UserStream {
         } else if (order.reason() != OrderReason.TRADED && !tradedOnEntry) {
             publishOrder(order, isNew ? "NEW" : "AMENDMENT", null);
         }
-        if (order.triggerPriceTicks() != 0 && (isClosed || isNew)) {
+        if (order.triggerPriceTicks() != 0 && (isClosed || isNew || order.status() == OrderStatus.UNTRIGGERED)) {
             publish("ALGO_UPDATE", order.updateTimeMs(), "o", renameFields(OrderFormat.formatAlgoOrder(order, market)));
         }
         if (isClosed) {

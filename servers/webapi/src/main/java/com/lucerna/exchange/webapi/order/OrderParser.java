@@ -149,8 +149,7 @@ final class OrderParser {
                 timeInForce == TimeInForce.GTD ? parameters.getLong("goodTillDate") : 0,
                 0,
                 0,
-                // What a result reports as cancelled at its placement was ended by a trading rule.
-                OrderReason.UNFILLED_REMAINDER,
+                OrderReason.PLACED,
                 0,
                 parameters.getChoice("selfTradePreventionMode", "EXPIRE_MAKER", SELF_TRADE_MODES),
                 type.hasTrigger() ? OrderFormat.selectTriggerKind(side, type.isTakeProfit()) : TriggerKind.NONE,

@@ -121,9 +121,11 @@ final class OrderPlacements {
         account.placedOrders.addOrder(
                 result.orderId(), order.order().clientOrderId(), order.order().marketId());
         OrderState placed = order.order().withResult(result);
-        // A result does not tell the size to which a cancelled reduce-only order was cut.
-        boolean isComplete =
-                result.timeMs() != 0 && !(placed.isReduceOnly() && result.status() == OrderStatus.CANCELLED);
+        // A result does not tell the size to which a cancelled reduce-only order was cut, nor a reason before rules
+        // version 5.
+        boolean isComplete = result.timeMs() != 0
+                && (result.status() != OrderStatus.CANCELLED
+                        || (!placed.isReduceOnly() && placed.findCancelReason().isPresent()));
         return isComplete
                 ? CompletableFuture.completedFuture(placed)
                 : OrderResults.readBack(account, result.orderId()).thenApply(known -> known.orElse(placed));

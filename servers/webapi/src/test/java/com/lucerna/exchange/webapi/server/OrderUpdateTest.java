@@ -103,6 +103,16 @@ class OrderUpdateTest {
         assertThat(readUpdates()).containsExactly(expected.split(";", -1));
     }
 
+    @Test
+    void namesTheReasonOfAnUnfilledOrder() throws IOException {
+        triggerPriceTicks = 5;
+        publishOrder(OrderStatus.CANCELLED, OrderReason.MARGIN, 0);
+
+        for (String eventName : new String[] {"ORDER_TRADE_UPDATE", "ALGO_UPDATE"}) {
+            assertThat(socket.readMessage().toString()).contains(eventName, "\"cancelReason\":\"MARGIN\"");
+        }
+    }
+
     /** Hummingbot's stream listener fails on a position without {@code up}. The mark is 7. */
     @Test
     void reportsTheUnrealizedProfitOfAPositionAtTheMark() throws IOException {

@@ -121,6 +121,10 @@ final class Account {
         return Arithmetic.sumExact(cash, -computeOwedFunding(), unrealizedPnl);
     }
 
+    boolean hasNonLivePosition(long nowMs) {
+        return getNonzeroPositions().stream().anyMatch(position -> !position.market.isLive(nowMs));
+    }
+
     long computeCollateral(long nowMs) {
         return sumOverPositions(position -> position.market.isLive(nowMs)
                 ? position.market.computeMargin(position.computeNotional()) / 2

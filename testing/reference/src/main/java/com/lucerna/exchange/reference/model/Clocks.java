@@ -84,7 +84,9 @@ final class Clocks {
         outageStartMs = 0;
         hasPreviousBatch = state.hasRules(RulesVersion.V4);
         extendGraceIfGatewaysAreLost(steadyMs);
-        state.isScanRequested |= state.steadyMs < state.graceEndTimeMs && state.graceEndTimeMs <= steadyMs;
+        boolean endsGrace = state.steadyMs < state.graceEndTimeMs && state.graceEndTimeMs <= steadyMs;
+        state.isScanRequested |= endsGrace;
+        state.retryRound += endsGrace && state.hasRules(RulesVersion.V5) ? 1 : 0;
         state.nowMs = nowMs;
         state.earliestMs = earliestMs;
         state.latestMs = latestMs;

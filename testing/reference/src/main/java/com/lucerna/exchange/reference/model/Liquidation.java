@@ -180,7 +180,7 @@ final class Liquidation {
                 maker.account,
                 maker.getRemainingLots());
         if (step.removeReason() != null) {
-            registry.removeOrder(maker, step.removeReason());
+            matching.removeMaker(maker, step.removeReason());
             return true;
         }
         long fullPenalty = Arithmetic.applyPpmCeil(

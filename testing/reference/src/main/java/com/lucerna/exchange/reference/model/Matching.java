@@ -9,11 +9,13 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes orders against the book, step by step. */
@@ -93,7 +95,7 @@ final class Matching {
                     order, order.account, order.getRemainingLots(), maker, maker.account, maker.getRemainingLots());
             stopReason = step.stopReason();
             if (step.removeReason() != null) {
-                registry.removeOrder(maker, step.removeReason());
+                removeMaker(maker, step.removeReason());
             } else if (step.lots() > 0) {
                 recordFill(order, maker.priceTicks, step.lots());
                 executeTrade(
@@ -110,12 +112,78 @@ final class Matching {
                 tradedAccounts.add(maker.account);
             }
         }
-        finishOrder(order, stopReason, restReason, listedPriceTicks);
+        boolean hasTraded = !tradedAccounts.isEmpty();
+        if (stopReason == null
+                && hasTraded
+                && !canRemainderTrade(order, order.account, order.priceTicks, order.getRemainingLots())) {
+            stopReason = OrderReason.MARGIN;
+        }
+        if (restReason == OrderReason.TRIGGERED
+                && order.getRemainingLots() > 0
+                && keepsRemainder(order, stopReason == null ? OrderReason.UNFILLED_REMAINDER : stopReason)) {
+            deferOrder(order);
+            if (hasTraded) {
+                events.emitOrderEvent(order, OrderReason.TRADED);
+            }
+        } else {
+            finishOrder(order, stopReason, restReason, listedPriceTicks);
+        }
         tradedAccounts.add(order.account);
         tradedAccounts.forEach(account -> registry.trimReduceOnlyOrders(account, order.market));
         state.workCount = stepCount;
         chargeSteps(order.account, stepCount + lapsedCount);
         return stepCount + lapsedCount;
+    }
+
+    boolean keepsRemainder(Order order, OrderReason reason) {
+        return state.hasRules(RulesVersion.V5)
+                && order.triggerKind != TriggerKind.NONE
+                && switch (reason) {
+                    case MATCH_LIMIT -> true;
+                    case UNFILLED_REMAINDER -> order.isMarket;
+                    case MARGIN ->
+                        order.account.hasNonLivePosition(state.steadyMs)
+                                || order.account.getPosition(order.market).getReducibleLots(order.side) > 0;
+                    default -> false;
+                };
+    }
+
+    void deferOrder(Order order) {
+        order.status = OrderStatus.UNTRIGGERED;
+        order.hasTriggered = false;
+        order.priceTicks = order.isMarket ? 0 : order.priceTicks;
+        order.isDeferred = true;
+        order.deferralRound = state.retryRound;
+    }
+
+    /** Takes a maker order out of the book in a step. */
+    void removeMaker(Order maker, OrderReason reason) {
+        if (!keepsRemainder(maker, reason)) {
+            registry.removeOrder(maker, reason);
+            return;
+        }
+        maker.market.getBook(maker.side).remove(maker);
+        events.emitBookEvent(maker, BookAction.REMOVE, maker.priceTicks);
+        deferOrder(maker);
+        events.emitOrderEvent(maker, reason);
+    }
+
+    /** Returns false if {@code lots} of the order would rest, and could fail the fill check with this account. */
+    private boolean canRemainderTrade(Order order, Account account, long priceTicks, long lots) {
+        if (!state.hasRules(RulesVersion.V5) || !order.canRest()) {
+            return true;
+        }
+        long reducibleLots = account.getPosition(order.market).getReducibleLots(order.side);
+        int feePpm = Math.max(0, order.market.parameters.makerFeePpm);
+        return LongStream.of(1, reducibleLots, reducibleLots + 1, lots)
+                .filter(fillLots -> fillLots >= 1 && fillLots <= lots)
+                .allMatch(fillLots -> isFillAllowed(
+                        account,
+                        order,
+                        priceTicks,
+                        fillLots,
+                        Arithmetic.applyPpmCeil(order.market.computeNotional(priceTicks, fillLots), feePpm),
+                        0));
     }
 
     /** Returns whether the order has lapsed even if an unconfirmed step is wrong. */
@@ -139,6 +207,19 @@ final class Matching {
         if (state.hasRules(RulesVersion.V3) && stepCount > FREE_STEPS) {
             state.chargedSteps.merge(account.id, stepCount, Integer::sum);
         }
+    }
+
+    /** Returns whether the fills of the order would pass their checks, and charges it for its steps if not. */
+    boolean checkFills(Order order, long priceTicks, long lots) {
+        DryRun dryRun = simulateOrder(order, priceTicks, lots);
+        boolean reducesInPart = dryRun.filledLots() > 0
+                && order.account.getPosition(order.market).getReducibleLots(order.side) > 0;
+        if (dryRun.stopReason() != OrderReason.MARGIN || reducesInPart) {
+            return true;
+        }
+        state.workCount = dryRun.stepCount();
+        chargeSteps(order.account, state.workCount);
+        return false;
     }
 
     /** Returns whether the order would fill whole, and charges it for the orders within its reach if not. */
@@ -209,7 +290,10 @@ final class Matching {
                 remainingLots -= lots;
             }
         }
-        return new DryRun(quantityLots - remainingLots, stepCount, null);
+        return new DryRun(
+                quantityLots - remainingLots,
+                stepCount,
+                canRemainderTrade(order, takerCopy, priceTicks, remainingLots) ? null : OrderReason.MARGIN);
     }
 
     /** Decides one step without changing anything. A {@code taker} with a liquidating account is a liquidation order. */

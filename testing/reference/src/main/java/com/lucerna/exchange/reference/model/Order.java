@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.List;
+import java.util.Objects;
 
 /** An order, from its validation until it is forgotten. */
 final class Order {
@@ -99,6 +100,12 @@ final class Order {
 
     OrderStatus getVisibleStatus() {
         return isVoided ? OrderStatus.CANCELLED : status;
+    }
+
+    OrderReason getVisibleReason() {
+        return isVoided
+                ? Objects.requireNonNull(account.getPosition(market).voidReasons.get(side))
+                : closeReason;
     }
 
     /** Only an event under rules version 3 keeps the fact beyond the order's close. */

@@ -159,7 +159,7 @@ final class OrderEntry {
         Market market = order.market;
         long priceTicks =
                 order.isMarket ? market.computeEdgePrice(order.side, market.parameters.priceBandPpm) : order.priceTicks;
-        long quantityLots = order.quantityLots;
+        long quantityLots = order.getRemainingLots();
         checkPriceBand(order, priceTicks);
         if (order.isReduceOnly) {
             quantityLots =
@@ -174,14 +174,21 @@ final class OrderEntry {
                     ResultCode.LIMIT_EXCEEDED);
         }
         checkAddedRisk(order, priceTicks, quantityLots);
+        checkFills(order, priceTicks, quantityLots);
         boolean passesFillOrKill =
                 order.timeInForce != TimeInForce.FOK || matching.checkFillOrKill(order, priceTicks, quantityLots);
-        if (order.status == OrderStatus.UNTRIGGERED && deferTrigger(order, priceTicks, quantityLots)) {
+        if (order.status == OrderStatus.UNTRIGGERED && deferUnderVersion4(order, priceTicks, quantityLots)) {
             return;
         }
         require(passesFillOrKill, ResultCode.FILL_OR_KILL_UNFILLED);
         order.priceTicks = priceTicks;
-        order.quantityLots = quantityLots;
+        order.quantityLots = order.filledLots + quantityLots;
+    }
+
+    private void checkFills(Order order, long priceTicks, long lots) {
+        if (state.hasRules(RulesVersion.V5) && order.market.mode != MarketMode.POST_ONLY) {
+            require(matching.checkFills(order, priceTicks, lots), ResultCode.INSUFFICIENT_MARGIN);
+        }
     }
 
     private static void checkPriceBand(Order order, long priceTicks) {
@@ -196,10 +203,10 @@ final class OrderEntry {
         if (!order.isReduceOnly) {
             long exposureLots = account.computeExposureLots(market, order.side) + addedLots;
             long capLots = market.parameters.maxOpenInterestLots;
-            require(exposureLots <= market.parameters.maxPositionLots, ResultCode.LIMIT_EXCEEDED);
-            require(
-                    exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots,
-                    ResultCode.LIMIT_EXCEEDED);
+            ResultCode code =
+                    state.hasRules(RulesVersion.V5) ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;
+            require(exposureLots <= market.parameters.maxPositionLots, code);
+            require(exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots, code);
         }
         require(
                 !order.canRest() || (hasRoomForLevel(order, priceTicks) && (order.isReduceOnly || hasMemory(order))),
@@ -300,6 +307,7 @@ final class OrderEntry {
         } else {
             checkPriceBand(order, priceTicks);
             checkAddedRisk(order, priceTicks, quantityLots - order.quantityLots);
+            checkFills(order, priceTicks, quantityLots - order.filledLots);
             long listedPriceTicks = order.priceTicks;
             market.getBook(order.side).remove(order);
             order.priceTicks = priceTicks;
@@ -358,22 +366,25 @@ final class OrderEntry {
         for (Order order : findRetries()) {
             if (budget > 0) {
                 order.isDeferred = false;
-                if (!order.isTriggerReached()) {
-                    order.deferralDeadlineMs = Long.MAX_VALUE;
-                } else if (!order.market.isLive(state.steadyMs)) {
-                    order.isDeferred = true;
-                    order.deferralRound = state.retryRound;
+                if (!state.hasRules(RulesVersion.V5)) {
+                    renewVersion4Deferral(order);
                 }
                 budget -= TRIGGER_COST + (isDue(order) ? STEP_COST * fireTrigger(order) : 0);
             }
         }
     }
 
+    private void renewVersion4Deferral(Order order) {
+        if (!order.isTriggerReached()) {
+            order.deferralDeadlineMs = Long.MAX_VALUE;
+        } else if (!order.market.isLive(state.steadyMs)) {
+            matching.deferOrder(order);
+        }
+    }
+
     /** Returns whether it has deferred the order. */
-    private boolean deferTrigger(Order order, long priceTicks, long quantityLots) {
-        if (!state.hasRules(RulesVersion.V4)
-                || order.account.getNonzeroPositions().stream()
-                        .allMatch(position -> position.market.isLive(state.steadyMs))) {
+    private boolean deferUnderVersion4(Order order, long priceTicks, long quantityLots) {
+        if (state.rulesVersion != RulesVersion.V4 || !order.account.hasNonLivePosition(state.steadyMs)) {
             return false;
         }
         Matching.DryRun dryRun = matching.simulateOrder(order, priceTicks, quantityLots);
@@ -399,17 +410,45 @@ final class OrderEntry {
             registry.removeOrder(order, lapseReason.get());
             return 0;
         }
+        if (state.isOutdated(order.market) || state.hasOutdatedPosition(order.account)) {
+            matching.deferOrder(order);
+            return 0;
+        }
+        long quantityLots = order.quantityLots;
+        long filledLots = order.filledLots;
         state.workCount = 0;
         try {
             admitOrder(order);
-        } catch (Rejection _) {
-            registry.removeOrder(order, OrderReason.TRIGGER_REJECTED);
+        } catch (Rejection rejection) {
+            OrderReason reason = selectCloseReason(rejection.getCode());
+            if (matching.keepsRemainder(order, reason)) {
+                matching.deferOrder(order);
+            } else {
+                registry.removeOrder(order, reason);
+            }
             return state.hasRules(RulesVersion.V3) ? state.workCount : 0;
         }
         if (order.isDeferred) {
             return state.workCount;
         }
         order.hasTriggered = true;
-        return matching.executeOrder(order, OrderReason.TRIGGERED, 0);
+        int stepCount = matching.executeOrder(order, OrderReason.TRIGGERED, 0);
+        if (order.isDeferred && order.filledLots == filledLots) {
+            order.quantityLots = quantityLots;
+        }
+        return stepCount;
+    }
+
+    private OrderReason selectCloseReason(ResultCode code) {
+        if (!state.hasRules(RulesVersion.V5)) {
+            return OrderReason.TRIGGER_REJECTED;
+        }
+        return switch (code) {
+            case REDUCE_ONLY_WOULD_INCREASE -> OrderReason.REDUCE_ONLY;
+            case INSUFFICIENT_MARGIN -> OrderReason.MARGIN;
+            case FILL_OR_KILL_UNFILLED -> OrderReason.UNFILLED_REMAINDER;
+            case POSITION_LIMIT_EXCEEDED -> OrderReason.LIMIT_EXCEEDED;
+            default -> OrderReason.valueOf(code.name());
+        };
     }
 }

@@ -202,6 +202,19 @@ final class OrderRegistry {
                 .forEach(order -> order.isUnderPressure = false);
     }
 
+    /** Drops what rules version 4 does not keep. */
+    void clearVersion5Fields() {
+        for (Order order : state.openOrders.values()) {
+            if (order.status == OrderStatus.UNTRIGGERED) {
+                order.quantityLots = order.getRemainingLots();
+                order.filledLots = 0;
+                order.filledNotional = 0;
+            }
+        }
+        state.sessions.forEach(session -> session.results.replaceAll((_, result) -> new Session.StoredResult(
+                result.position(), result.timeMs(), result.outcome().withDetails(OrderReason.PLACED, false))));
+    }
+
     /** Drops what rules version 2 does not keep. */
     void clearLaterFields() {
         state.closedOrders.addAll(state.closedWebOrders);

@@ -1,21 +1,41 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
 /** The fields of a {@code Result} that its command determines. */
-record Outcome(ResultCode code, OrderStatus status, long orderId, long filledLots, long remainingLots, long value) {
+record Outcome(
+        ResultCode code,
+        OrderStatus status,
+        long orderId,
+        long filledLots,
+        long remainingLots,
+        long value,
+        OrderReason reason,
+        boolean isRetry) {
     static Outcome createFromCode(ResultCode code, long value) {
-        return new Outcome(code, OrderStatus.NONE, 0, 0, 0, value);
+        return new Outcome(code, OrderStatus.NONE, 0, 0, 0, value, OrderReason.PLACED, false);
     }
 
     static Outcome describeRejection(ResultCode code, long fieldId, long commandIndex) {
-        return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, commandIndex);
+        return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, commandIndex, OrderReason.PLACED, false);
     }
 
     static Outcome describeOrder(ResultCode code, Order order) {
         long remainingLots = order.isActive() ? order.getRemainingLots() : 0;
         return new Outcome(
-                code, order.getVisibleStatus(), order.id, order.filledLots, remainingLots, order.filledNotional);
+                code,
+                order.getVisibleStatus(),
+                order.id,
+                order.filledLots,
+                remainingLots,
+                order.filledNotional,
+                order.getVisibleReason(),
+                false);
+    }
+
+    Outcome withDetails(OrderReason newReason, boolean newIsRetry) {
+        return new Outcome(code, status, orderId, filledLots, remainingLots, value, newReason, newIsRetry);
     }
 }

@@ -112,7 +112,9 @@ final class Pricing {
 
     private void resumeMarket(Market market) {
         state.solvency.holdBeforeChange(market);
-        market.resumeTimeMs = state.hasRules(RulesVersion.V4) ? state.steadyMs : 0;
+        if (state.rulesVersion == RulesVersion.V4) {
+            market.resumeTimeMs = state.steadyMs;
+        }
     }
 
     void changeMode(Market market, MarketMode mode) {

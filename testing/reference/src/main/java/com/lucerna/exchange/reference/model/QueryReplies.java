@@ -27,7 +27,6 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,13 +156,7 @@ final class QueryReplies {
                     .createTimeMs(order.createTimeMs)
                     .updateTimeMs(order.isVoided ? 0 : order.updateTimeMs)
                     .requestedLots((int) order.requestedLots)
-                    .reason(
-                            order.isVoided
-                                    ? Objects.requireNonNull(order.account
-                                            .getPosition(order.market)
-                                            .voidReasons
-                                            .get(order.side))
-                                    : order.closeReason)
+                    .reason(order.getVisibleReason())
                     .selfTrade(order.selfTrade)
                     .triggerKind(order.triggerKind)
                     .hasTriggered(order.getTriggeredFlag())

@@ -190,8 +190,13 @@ public final class ReferenceEngine implements BatchExecutor {
 
     @Override
     public void setRulesVersion(int rulesVersion) {
+        if (Math.min(state.rulesVersion, rulesVersion) < RulesVersion.V5) {
+            registry.clearVersion5Fields();
+        }
+
         state.rulesVersion = rulesVersion;
         clocks.applyRulesVersion();
+
         if (!state.hasRules(RulesVersion.V5)) {
             riskScan.returnToVersion4();
         }

@@ -283,6 +283,8 @@ final class Sessions {
                         .remainingLots(outcome.remainingLots())
                         .value(outcome.value())
                         .timeMs(result.timeMs())
-                        .workCount(state.workCount));
+                        .workCount(state.workCount)
+                        .reason(outcome.reason())
+                        .isRetry(outcome.isRetry() ? Flag.YES : Flag.NO));
     }
 }

@@ -63,7 +63,7 @@ class ExportCommandTest {
             Waits.waitUntil("the archive has the fill", TestExchange.TIMEOUT, () -> hasArchivedFill(maker));
 
             assertThat(runCommand("history", "orders", "--account", accountId).expectSuccess())
-                    .contains(",status,trigger_price\r\n", ",0.003,0.003,FILLED,0.00\r\n")
+                    .contains(",status,trigger_price,cancel_reason\r\n", ",0.003,0.003,FILLED,0.00,\r\n")
                     .as("the exported market order")
                     .contains(",BUY,0.00,");
         }

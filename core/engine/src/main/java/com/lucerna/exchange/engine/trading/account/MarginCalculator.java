@@ -238,6 +238,34 @@ public final class MarginCalculator {
         return 2 * newMargin <= newEquity && newEquity <= EngineLimits.BALANCE_LIMIT;
     }
 
+    /**
+     * Returns whether the account's bounds show that all fills of an order of {@code lots} at {@code priceTicks} or better
+     * pass the fill check. If not, only that check decides.
+     */
+    public boolean coversAllFills(long position, Market market, int side, int priceTicks, int lots) {
+        long account = accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position));
+        int markTicks = market.getMarkTicks();
+        int sign = Sides.getSign(side);
+        int feePpm =
+                Math.max(MarketRecord.MAKER_FEE_PPM.get(market.record), MarketRecord.TAKER_FEE_PPM.get(market.record));
+        // Each of at most one fill per lot rounds its fee up.
+        long maxLoss = market.getNotional(lots, Math.max(0, sign * (priceTicks - markTicks)))
+                + Arithmetic.scalePpmUp(market.getNotional(lots, priceTicks), feePpm)
+                + lots;
+        long newMargin =
+                market.computeMaintenanceMargin(PositionRecord.LOTS.get(position) + (long) sign * lots, markTicks);
+        long minEquity = getMinEquity(account);
+        long spareEquity = minEquity - maxLoss - 2 * (AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newMargin);
+        return spareEquity >= 0
+                && minEquity <= MAX_BOUND_ERROR / 2
+                && (markets.areAllLive(state.getSteadyMs())
+                        || (market.isLive(state.getSteadyMs()) && computeNonLiveNotional(account) == 0));
+    }
+
+    public boolean hasNonLivePosition(long account) {
+        return !markets.areAllLive(state.getSteadyMs()) && computeNonLiveNotional(account) != 0;
+    }
+
     /** Returns the withdrawable amount of the account that was evaluated last. */
     public long computeWithdrawable(long account, long initialMargin) {
         long retained = Math.max(initialMargin, Math.ceilDiv(grossNotional, 10));

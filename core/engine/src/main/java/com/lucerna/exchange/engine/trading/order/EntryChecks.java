@@ -16,25 +16,28 @@ import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 
 /** The checks that a new, triggered or amended order passes directly before it executes. */
 public final class EntryChecks {
-    /** For this long after its market resumes, a trigger that could fill in part is deferred too, unless its first deferral is as old. */
-    static final long PARTIAL_FILL_DEFERRAL_MS = 5_000;
 
     private final ExchangeState state;
     private final Markets markets;
     private final Accounts accounts;
     private final MarginCalculator margin;
-    private final MatchSimulator simulator;
+    private final CommandResult result;
+    private final StepBudget budget;
+    final MatchSimulator simulator;
 
     public EntryChecks(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
         this.state = state;
         markets = state.markets;
         accounts = state.accounts;
         this.margin = margin;
+        this.result = result;
+        this.budget = budget;
         simulator = new MatchSimulator(state, margin, result, budget);
     }
 
@@ -66,6 +69,11 @@ public final class EntryChecks {
                 && !margin.canAddOpenLots(account, position, market, side, request.lots - request.replacedLots)) {
             return ResultCode.INSUFFICIENT_MARGIN;
         }
+        if (state.getRules().checksFillsOnEntry()
+                && !margin.coversAllFills(position, market, side, request.priceTicks, request.lots)
+                && failsFillCheck(request, position, market)) {
+            return ResultCode.INSUFFICIENT_MARGIN;
+        }
         boolean isFillOrKill = OrderRecord.unpackTimeInForce(request.attributes) == TimeInForce.FOK.value();
         return isFillOrKill && !simulator.wouldFill(request, position, market)
                 ? ResultCode.FILL_OR_KILL_UNFILLED
@@ -73,24 +81,17 @@ public final class EntryChecks {
     }
 
     /**
-     * Returns whether a due trigger, for which {@link #checkEntry} returned {@code entryCode}, must stay untriggered. A position
-     * in a market that is not live needs full collateral, so a fill check that fails now may pass after the next price.
+     * An order that starts by reducing the position needs only its first fill, which can prevent a liquidation. In post-only mode
+     * nothing trades, and the collateral that this mode requires ends with it.
      */
-    boolean shouldDeferTrigger(
-            OrderRequest request, long position, Market market, ResultCode entryCode, long deferralDeadlineMs) {
-        long account = accounts.getAccount(request.accountId);
-        boolean isUnfilledFillOrKill = entryCode == ResultCode.FILL_OR_KILL_UNFILLED;
-        if (!state.getRules().defersTriggersForCollateral()
-                || (entryCode != ResultCode.OK && !isUnfilledFillOrKill)
-                || markets.areAllLive(state.getSteadyMs())
-                || margin.computeNonLiveNotional(account) == 0) {
+    private boolean failsFillCheck(OrderRequest request, long position, Market market) {
+        boolean canReduce = Sides.getReducibleLots(PositionRecord.LOTS.get(position), request.getSide()) > 0;
+        if (market.hasMode(MarketMode.POST_ONLY)
+                || !simulator.wouldFailFillCheck(request, position, market, canReduce ? 0 : request.lots)) {
             return false;
         }
-        boolean defersPartialFill = isUnfilledFillOrKill
-                || (state.getSteadyMs() - MarketRecord.RESUME_TIME_MS.get(market.record) < PARTIAL_FILL_DEFERRAL_MS
-                        && state.getSteadyMs() < deferralDeadlineMs
-                        && margin.meetsMaintenanceMargin(account));
-        return simulator.wouldFailFillCheck(request, position, market, defersPartialFill ? request.lots : 0);
+        budget.chargeOrder(request.accountId, result.getWorkCount());
+        return true;
     }
 
     /** The checks of a new order with a trigger, which holds no margin until it fires. */
@@ -160,7 +161,7 @@ public final class EntryChecks {
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
 
-    private static ResultCode checkExposure(OrderRequest request, long position, Market market) {
+    private ResultCode checkExposure(OrderRequest request, long position, Market market) {
         int side = request.getSide();
         long exposureLots = (long) Sides.getSign(side) * PositionRecord.LOTS.get(position)
                 + PositionRecord.getOpenLots(position, side)
@@ -171,6 +172,9 @@ public final class EntryChecks {
                 || (maxOpenInterestLots != 0
                         && exposureLots > 0
                         && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) >= maxOpenInterestLots);
-        return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
+        if (!isOverLimit) {
+            return ResultCode.OK;
+        }
+        return state.getRules().hasPositionLimitCode() ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;
     }
 }

@@ -27,6 +27,7 @@ final class MatchSimulator {
     private final CommandResult result;
     private final StepBudget budget;
     private final Trade trade;
+    private final RestingFillCheck restingCheck;
     // For each party so far: its position, and the simulated changes of its lots and equity.
     private final long[] positions = new long[StepBudget.MAX_ORDER_STEPS + 1];
     private final int[] pendingLots = new int[positions.length];
@@ -41,6 +42,7 @@ final class MatchSimulator {
 
     private int makerCount;
     private int remainingLots;
+    private int stepCount;
 
     MatchSimulator(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
         this.state = state;
@@ -48,6 +50,7 @@ final class MatchSimulator {
         this.result = result;
         this.budget = budget;
         trade = new Trade();
+        restingCheck = new RestingFillCheck(margin);
     }
 
     /** If it returns false, it charges the command one step for each order within reach. */
@@ -73,26 +76,42 @@ final class MatchSimulator {
      * up to that stop to the result's work count.
      */
     boolean wouldFailFillCheck(OrderRequest request, long takerPosition, Market market, int maxFilledLots) {
+        boolean wouldFail = simulateUntilMargin(request, takerPosition, market, maxFilledLots);
+        if (wouldFail) {
+            result.setWorkCount(result.getWorkCount() + stepCount);
+        }
+        return wouldFail;
+    }
+
+    private boolean simulateUntilMargin(OrderRequest request, long takerPosition, Market market, int maxFilledLots) {
         BookSide book = market.getBook(Sides.getOpposite(request.getSide()));
         int stepLimit = budget.getStepLimit(request.accountId);
         beginSimulation(request, takerPosition);
-        long maker = book.findFirstOrder(book.getBestLevelId());
-        for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {
+        long maker = book.isReachedBy(request.priceTicks) ? book.findFirstOrder(book.getBestLevelId()) : NO_RECORD;
+        for (; ; maker = book.findNextOrder(maker)) {
             maker = book.findLiveOrderFrom(maker, state.openOrders, RuleClocks.getLatestMs(state.global));
             if (maker == NO_RECORD || book.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), request.priceTicks)) {
+                break;
+            }
+            if (stepCount >= stepLimit) {
                 return false;
             }
             OrderReason stopReason = simulateStep(request, maker, market);
-            if (stopReason == OrderReason.MARGIN) {
-                result.setWorkCount(result.getWorkCount() + stepCount);
-                return true;
-            }
             if (stopReason != null || request.lots - remainingLots > maxFilledLots) {
-                return false;
+                return stopReason == OrderReason.MARGIN;
             }
-            maker = book.findNextOrder(maker);
         }
-        return false;
+        return state.getRules().checksFillsOnEntry()
+                && stepCount <= stepLimit
+                && OrderRecord.canRest(request.attributes)
+                && !restingCheck.passesAnyFill(
+                        takerPosition,
+                        market,
+                        request.getSide(),
+                        request.priceTicks,
+                        remainingLots,
+                        pendingLots[TAKER],
+                        pendingEquities[TAKER]);
     }
 
     /** Lists the orders within reach until they have {@code neededLots}, and returns their lots. */
@@ -125,7 +144,8 @@ final class MatchSimulator {
     private boolean simulateSteps(OrderRequest request, long takerPosition, Market market) {
         beginSimulation(request, takerPosition);
         OrderReason stopReason = null;
-        for (int i = 0; i < makerCount && stopReason == null; i++) {
+        int stepLimit = budget.getStepLimit(request.accountId);
+        for (int i = 0; i < makerCount && stopReason == null && stepCount < stepLimit; i++) {
             stopReason = simulateStep(request, makers[i], market);
         }
         return stopReason == OrderReason.TRADED;
@@ -133,12 +153,14 @@ final class MatchSimulator {
 
     private void beginSimulation(OrderRequest request, long takerPosition) {
         partyCount = 0;
+        stepCount = 0;
         findParty(takerPosition);
         remainingLots = request.lots;
     }
 
     /** Returns the reason for which the order would close, or null if it would go on. */
     private @Nullable OrderReason simulateStep(OrderRequest request, long maker, Market market) {
+        stepCount++;
         int party = findParty(state.openOrders.getPosition(maker));
         if (party == TAKER) {
             return OrderRecord.unpackSelfTradeMode(request.attributes) == SelfTradeMode.CANCEL_MAKER.value()
@@ -153,6 +175,12 @@ final class MatchSimulator {
                 return OrderReason.MARGIN;
             }
             remainingLots -= trade.lots;
+            if (remainingLots > 0
+                    && trade.lots < OrderRecord.getRemainingLots(maker)
+                    && state.getRules().countsTrimmedMakersInDryRun()) {
+                // The next step removes the rest of this reduce-only maker order.
+                stepCount++;
+            }
         }
         return remainingLots == 0 ? OrderReason.TRADED : null;
     }

@@ -34,6 +34,7 @@ public final class Matcher {
     private final EventWriter events;
     private final CommandResult result;
     private final Trade trade;
+    private final RestingFillCheck restingCheck;
     private final long[] counterpartyPositions = new long[StepBudget.MAX_ORDER_STEPS];
     private int counterpartyCount;
     private int stepCount;
@@ -52,6 +53,7 @@ public final class Matcher {
         this.budget = budget;
         global = state.global;
         trade = new Trade();
+        restingCheck = new RestingFillCheck(margin);
         this.margin = margin;
         this.ledger = ledger;
         this.remover = remover;
@@ -71,16 +73,28 @@ public final class Matcher {
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         BookSide oppositeBook = market.getBook(Sides.getOpposite(OrderRecord.unpackSide(attributes)));
         int accountId = OrderRecord.ACCOUNT_ID.get(order);
+        int oldFilledLots = OrderRecord.FILLED_LOTS.get(order);
         stepCount = 0;
         lapsedCount = 0;
         OrderReason closeReason = oppositeBook.isReachedBy(OrderRecord.PRICE_TICKS.get(order))
                 ? takeSteps(order, market, oppositeBook)
                 : null;
-        if (closeReason == null && OrderRecord.canRest(attributes)) {
+        boolean hasTraded = OrderRecord.FILLED_LOTS.get(order) > oldFilledLots;
+        if (closeReason == null && !OrderRecord.canRest(attributes)) {
+            closeReason = OrderReason.UNFILLED_REMAINDER;
+        } else if (closeReason == null && hasTraded && !canRemainderTrade(order, position, market)) {
+            closeReason = OrderReason.MARGIN;
+        }
+        if (closeReason == null) {
             restOrder(order, market, restReason);
+        } else if (restReason == OrderReason.TRIGGERED
+                && StopRemainders.shouldKeep(state, margin, order, closeReason)) {
+            StopRemainders.keepRemainder(state, order, market);
+            if (hasTraded) {
+                events.emitOrderEvent(order, OrderRecord.STATUS_UNTRIGGERED, OrderReason.TRADED);
+            }
         } else {
-            closeTaker(
-                    order, market, closeReason == null ? OrderReason.UNFILLED_REMAINDER : closeReason, oldPriceTicks);
+            closeTaker(order, market, closeReason, oldPriceTicks);
         }
         if (stepCount > 0 || (attributes & OrderRecord.REDUCE_ONLY) != 0) {
             trimCounterparties(market);
@@ -89,6 +103,18 @@ public final class Matcher {
         result.setWorkCount(stepCount);
         budget.chargeOrder(accountId, stepCount + lapsedCount);
         return stepCount + lapsedCount;
+    }
+
+    private boolean canRemainderTrade(long order, long position, Market market) {
+        return !state.getRules().checksFillsOnEntry()
+                || restingCheck.passesAnyFill(
+                        position,
+                        market,
+                        OrderRecord.getSide(order),
+                        OrderRecord.PRICE_TICKS.get(order),
+                        OrderRecord.getRemainingLots(order),
+                        0,
+                        0);
     }
 
     /** Returns how many lots a maker order can trade if its position has {@code positionLots}. */
@@ -112,7 +138,15 @@ public final class Matcher {
         if (lots > 0 && margin.passesFillCheck(terms, position, makerSide, terms.makerFee, 0, 0)) {
             return true;
         }
-        remover.removeOrder(maker, market, lots == 0 ? OrderReason.REDUCE_ONLY : OrderReason.MARGIN);
+        OrderReason reason = lots == 0 ? OrderReason.REDUCE_ONLY : OrderReason.MARGIN;
+        if (StopRemainders.shouldKeep(state, margin, maker, reason)) {
+            events.emitBookEvent(market, BookAction.REMOVE, maker, terms.priceTicks, 0);
+            openOrders.removeFromBook(maker, market);
+            StopRemainders.keepRemainder(state, maker, market);
+            events.emitOrderEvent(maker, OrderRecord.STATUS_UNTRIGGERED, reason);
+        } else {
+            remover.removeOrder(maker, market, reason);
+        }
         return false;
     }
 
@@ -230,7 +264,7 @@ public final class Matcher {
             events.emitBookEvent(market, BookAction.REMOVE, order, oldPriceTicks, 0);
         }
         events.emitOrderEvent(order, status, reason);
-        result.describeOrder(order, status);
+        result.describeOrder(order, status, reason);
         openOrders.closeOrder(order, market, status, reason);
     }
 }

@@ -109,7 +109,8 @@ public final class OrderCommands {
             }
             long knownOrder = knownOrders.findByClientId(accountId, clientOrderId);
             if (knownOrder != NO_RECORD) {
-                result.describeOrder(knownOrder, openOrders.getVisibleStatus(knownOrder));
+                result.describeOrder(
+                        knownOrder, openOrders.getVisibleStatus(knownOrder), openOrders.getVisibleReason(knownOrder));
                 return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
             }
             attributes |= OrderRecord.HAS_CLIENT_ORDER_ID;
@@ -194,7 +195,7 @@ public final class OrderCommands {
         if (order == NO_RECORD) {
             return ResultCode.ORDER_NOT_OPEN;
         }
-        result.describeOrder(order, OrderRecord.STATUS_CANCELLED);
+        result.describeOrder(order, OrderRecord.STATUS_CANCELLED, OrderReason.CANCEL_REQUESTED);
         remover.removeOrder(order, markets.getMarket(OrderRecord.MARKET_ID.get(order)), OrderReason.CANCEL_REQUESTED);
         return ResultCode.OK;
     }
@@ -227,7 +228,7 @@ public final class OrderCommands {
                 ? OrderRecord.getRemainingLots(order)
                 : (int) quantityLots - OrderRecord.FILLED_LOTS.get(order);
         if (newLots <= 0) {
-            result.describeOrder(order, OrderRecord.STATUS_CANCELLED);
+            result.describeOrder(order, OrderRecord.STATUS_CANCELLED, OrderReason.AMENDED);
             remover.removeOrder(order, market, OrderReason.AMENDED);
             return ResultCode.OK;
         }

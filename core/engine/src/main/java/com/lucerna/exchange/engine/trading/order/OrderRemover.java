@@ -135,13 +135,13 @@ public final class OrderRemover {
             lastOrder = market.getBook(side).isLaterOrder(order, lastOrder) ? order : lastOrder;
         }
         if (excessLots >= OrderRecord.getRemainingLots(lastOrder)) {
-            result.refreshOrder(lastOrder, OrderRecord.STATUS_CANCELLED);
+            result.refreshOrder(lastOrder, OrderRecord.STATUS_CANCELLED, OrderReason.REDUCE_ONLY);
             removeOrder(lastOrder, market, OrderReason.REDUCE_ONLY);
             return true;
         }
         if (excessLots > 0) {
             reduceOrder(lastOrder, market, (int) excessLots, OrderReason.REDUCE_ONLY);
-            result.refreshOrder(lastOrder, OrderRecord.STATUS_OPEN);
+            result.refreshOrder(lastOrder, OrderRecord.STATUS_OPEN, OrderReason.PLACED);
         }
         return false;
     }

@@ -3,13 +3,14 @@ package com.lucerna.exchange.engine.trading.order;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.SortedIndex;
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.RuleClocks;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -23,6 +24,8 @@ public final class Triggers {
     private static final int STEP_COST = 8;
 
     private final ExchangeState state;
+    private final MarginCalculator margin;
+    private final LegacyTriggerDeferral legacyDeferral;
     private final EntryChecks entryChecks;
     private final Matcher matcher;
     private final OrderRemover remover;
@@ -42,12 +45,19 @@ public final class Triggers {
     private long skipTimeMs;
 
     public Triggers(
-            ExchangeState state, EntryChecks entryChecks, Matcher matcher, OrderRemover remover, CommandResult result) {
+            ExchangeState state,
+            MarginCalculator margin,
+            EntryChecks entryChecks,
+            Matcher matcher,
+            OrderRemover remover,
+            CommandResult result) {
         this.result = result;
         this.state = state;
         this.entryChecks = entryChecks;
         this.matcher = matcher;
         this.remover = remover;
+        this.margin = margin;
+        legacyDeferral = new LegacyTriggerDeferral(state, margin, entryChecks.simulator);
     }
 
     /** Must follow whatever can move a mark or make a market live. */
@@ -107,22 +117,18 @@ public final class Triggers {
     private int retryOrder(long order) {
         Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
         state.openOrders.setRetryRound(order, market, 0);
-        if (!state.openOrders.isTriggerReached(order, market)) {
-            state.knownOrders.setDeferralDeadline(state.knownOrders.getCondition(order), 0);
+        if (!state.getRules().keepsStopRemainders() && legacyDeferral.renewDeferral(order, market)) {
+            deferOrder(order, market);
             return 0;
         }
-        if (!market.isLive(state.getSteadyMs())) {
-            // Only a later retry can notice that the mark has recovered.
-            state.openOrders.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
-            return 0;
-        }
-        return skipWithheldOrder(order) ? 0 : fireOrder(order, market);
+        boolean isDue = state.openOrders.isTriggerReached(order, market)
+                && market.isLive(state.getSteadyMs())
+                && !skipWithheldOrder(order);
+        return isDue ? fireOrder(order, market) : 0;
     }
 
-    /** The first deferral sets the deadline, so a market that resumes at each slow report does not extend it. */
-    private long computeDeferralDeadlineMs(long condition) {
-        long deadlineMs = ConditionRecord.DEFERRAL_DEADLINE_MS.get(condition);
-        return deadlineMs != 0 ? deadlineMs : state.getSteadyMs() + EntryChecks.PARTIAL_FILL_DEFERRAL_MS;
+    private void deferOrder(long order, Market market) {
+        state.openOrders.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
     }
 
     /** Returns whether an unconfirmed step withholds the order, and if so records the time of the skip. */
@@ -182,29 +188,59 @@ public final class Triggers {
             remover.removeVoidedOrExpired(order, market);
             return 0;
         }
+        if (OutagePrices.isOutdated(state, market)
+                || OutagePrices.hasOutdatedPosition(state, state.openOrders.getAccount(order))) {
+            deferOrder(order, market);
+            return 0;
+        }
         request.setTerms(
                 OrderRecord.ACCOUNT_ID.get(order),
                 OrderRecord.ATTRIBUTES.get(order),
                 OrderRecord.PRICE_TICKS.get(order),
-                OrderRecord.QUANTITY_LOTS.get(order),
+                OrderRecord.getRemainingLots(order),
                 0);
         result.setWorkCount(0);
-        long position = state.openOrders.getPosition(order);
-        ResultCode code = entryChecks.checkEntry(request, position, market);
-        long condition = state.knownOrders.getCondition(order);
-        long deferralDeadlineMs = computeDeferralDeadlineMs(condition);
-        if (entryChecks.shouldDeferTrigger(request, position, market, code, deferralDeadlineMs)) {
-            state.knownOrders.setDeferralDeadline(condition, deferralDeadlineMs);
-            state.openOrders.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
-            return result.getWorkCount();
+        ResultCode code = entryChecks.checkEntry(request, state.openOrders.getPosition(order), market);
+        boolean isDeferred = state.getRules().keepsStopRemainders()
+                ? code != ResultCode.OK && StopRemainders.shouldKeep(state, margin, order, toCloseReason(code))
+                : legacyDeferral.claimDeferral(order, request, market, code);
+        if (isDeferred) {
+            deferOrder(order, market);
+        } else if (code == ResultCode.OK) {
+            return executeOrder(order, market);
+        } else {
+            remover.removeOrder(
+                    order,
+                    market,
+                    state.getRules().reportsCloseReasons() ? toCloseReason(code) : OrderReason.TRIGGER_REJECTED);
         }
-        if (code != ResultCode.OK) {
-            remover.removeOrder(order, market, OrderReason.TRIGGER_REJECTED);
-            return state.getRules().chargesRejectedTriggers() ? result.getWorkCount() : 0;
-        }
+        return state.getRules().chargesRejectedTriggers() ? result.getWorkCount() : 0;
+    }
+
+    private int executeOrder(long order, Market market) {
+        int quantityLots = OrderRecord.QUANTITY_LOTS.get(order);
+        int filledLots = OrderRecord.FILLED_LOTS.get(order);
         state.openOrders.releaseTrigger(order, market);
         OrderRecord.PRICE_TICKS.set(order, request.priceTicks);
-        OrderRecord.QUANTITY_LOTS.set(order, request.lots);
-        return matcher.executeOrder(order, market, OrderReason.TRIGGERED, 0);
+        OrderRecord.QUANTITY_LOTS.set(order, filledLots + request.lots);
+        int stepCount = matcher.executeOrder(order, market, OrderReason.TRIGGERED, 0);
+        // An attempt without a fill has no event, so it must not cut the order. A freed record has no status.
+        if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED
+                && OrderRecord.FILLED_LOTS.get(order) == filledLots) {
+            OrderRecord.QUANTITY_LOTS.set(order, quantityLots);
+        }
+        return stepCount;
+    }
+
+    private static OrderReason toCloseReason(ResultCode entryCode) {
+        return switch (entryCode) {
+            case PRICE_BAND -> OrderReason.PRICE_BAND;
+            case REDUCE_ONLY_WOULD_INCREASE -> OrderReason.REDUCE_ONLY;
+            case LIMIT_EXCEEDED, POSITION_LIMIT_EXCEEDED -> OrderReason.LIMIT_EXCEEDED;
+            case POST_ONLY_WOULD_CROSS -> OrderReason.POST_ONLY_WOULD_CROSS;
+            case INSUFFICIENT_MARGIN -> OrderReason.MARGIN;
+            case FILL_OR_KILL_UNFILLED -> OrderReason.UNFILLED_REMAINDER;
+            default -> OrderReason.TRIGGER_REJECTED;
+        };
     }
 }

@@ -174,10 +174,7 @@ final class OrderQueries {
                     .createTimeMs(OrderRecord.CREATE_TIME_MS.get(order))
                     .updateTimeMs(isVoided ? 0 : state.lastOrderEvents.getTimeMs(order))
                     .requestedLots(ConditionRecord.REQUESTED_LOTS.get(condition))
-                    .reason(
-                            isVoided
-                                    ? state.openOrders.getVoidReason(order)
-                                    : state.lastOrderEvents.getCloseReason(order))
+                    .reason(state.openOrders.getVisibleReason(order))
                     .selfTrade(SelfTradeMode.get((short) OrderRecord.unpackSelfTradeMode(attributes)))
                     .triggerKind(TriggerKind.get((short) ConditionRecord.TRIGGER_KIND.get(condition)))
                     .hasTriggered(state.lastOrderEvents.hasTriggered(order) ? Flag.YES : Flag.NO);

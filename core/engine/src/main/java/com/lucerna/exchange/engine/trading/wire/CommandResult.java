@@ -2,14 +2,21 @@ package com.lucerna.exchange.engine.trading.wire;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
 /** The stored result of the command that is executing. Outside a command its methods do nothing. */
 public final class CommandResult {
+    private final ExchangeState state;
     private long record = NO_RECORD;
     private int workCount;
+
+    public CommandResult(ExchangeState state) {
+        this.state = state;
+    }
 
     public void beginCommand(long resultRecord) {
         record = resultRecord;
@@ -39,12 +46,18 @@ public final class CommandResult {
         ResultRecord.VALUE.set(record, value);
     }
 
+    /** Describes an order that is open. */
     public void describeOrder(long order, int status) {
+        describeOrder(order, status, OrderReason.PLACED);
+    }
+
+    public void describeOrder(long order, int status, OrderReason closeReason) {
         if (record == NO_RECORD) {
             return;
         }
         boolean isOpen = status == OrderRecord.STATUS_OPEN || status == OrderRecord.STATUS_UNTRIGGERED;
-        ResultRecord.STATUS.set(record, status);
+        int reason = state.getRules().reportsCloseReasons() ? closeReason.value() : 0;
+        ResultRecord.STATUS.set(record, status | reason << ResultRecord.REASON_SHIFT);
         ResultRecord.ORDER_ID.set(record, OrderRecord.ORDER_ID.get(order));
         ResultRecord.FILLED_LOTS.set(record, OrderRecord.FILLED_LOTS.get(order));
         ResultRecord.REMAINING_LOTS.set(record, isOpen ? OrderRecord.getRemainingLots(order) : 0);
@@ -52,9 +65,9 @@ public final class CommandResult {
     }
 
     /** Updates the result if it describes this order already. */
-    public void refreshOrder(long order, int status) {
+    public void refreshOrder(long order, int status, OrderReason closeReason) {
         if (record != NO_RECORD && ResultRecord.ORDER_ID.get(record) == OrderRecord.ORDER_ID.get(order)) {
-            describeOrder(order, status);
+            describeOrder(order, status, closeReason);
         }
     }
 }

@@ -105,14 +105,16 @@ public final class EventWriter {
         putInt(block + ResultEncoder.connectionIdEncodingOffset(), connectionId);
         putLong(block + ResultEncoder.sequenceEncodingOffset(), ResultRecord.SEQUENCE.get(record));
         putLong(block + ResultEncoder.positionEncodingOffset(), ResultRecord.POSITION.get(record));
-        putByte(block + ResultEncoder.codeEncodingOffset(), ResultRecord.CODE.get(record));
-        putByte(block + ResultEncoder.statusEncodingOffset(), ResultRecord.STATUS.get(record));
+        putByte(block + ResultEncoder.codeEncodingOffset(), ResultRecord.getCode(record));
+        putByte(block + ResultEncoder.statusEncodingOffset(), ResultRecord.getStatus(record));
         putLong(block + ResultEncoder.orderIdEncodingOffset(), ResultRecord.ORDER_ID.get(record));
         putLong(block + ResultEncoder.filledLotsEncodingOffset(), ResultRecord.FILLED_LOTS.get(record));
         putLong(block + ResultEncoder.remainingLotsEncodingOffset(), ResultRecord.REMAINING_LOTS.get(record));
         putLong(block + ResultEncoder.valueEncodingOffset(), ResultRecord.VALUE.get(record));
         putLong(block + ResultEncoder.timeMsEncodingOffset(), ResultRecord.TIME_MS.get(record));
         putInt(block + ResultEncoder.workCountEncodingOffset(), workCount);
+        putByte(block + ResultEncoder.reasonEncodingOffset(), ResultRecord.getReason(record));
+        putByte(block + ResultEncoder.isRetryEncodingOffset(), ResultRecord.isRetry(record) ? 1 : 0);
     }
 
     /** Returns the event's sequence number. */
