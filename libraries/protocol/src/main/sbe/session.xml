@@ -47,7 +47,7 @@
   </sbe:message>
   <!-- commands is a message list of at most 256 commands, numbered from firstSequence; numbers increase strictly on
        a connection. The client holds the outcome of every number up to confirmedSequence, and sends no number over
-       confirmedSequence + windowSize. expiresAtMs is a log time; 0 selects 5 s from the receipt. -->
+       confirmedSequence + windowSize. expiresAtMs is a log time or a negated request time; 0 selects 5 s from the receipt. -->
   <sbe:message name="Requests" id="131">
     <field name="firstSequence" id="1" type="int64"/>
     <field name="confirmedSequence" id="2" type="int64"/>
@@ -78,6 +78,7 @@
        time as the gateway knows it, and 0 from a client. -->
   <sbe:message name="Heartbeat" id="136">
     <field name="timeMs" id="1" type="int64"/>
+    <field name="requestTimeMs" id="20" type="OptionalInt64" sinceVersion="4" description="The request time, or 0 if there is none"/>
   </sbe:message>
 
   <!-- ===== Gateway to client (150-169) ===== -->
@@ -98,6 +99,7 @@
     <field name="connectionNumber" id="5" type="int64"/>
     <field name="lastSequence" id="6" type="int64"/>
     <field name="timeMs" id="7" type="int64"/>
+    <field name="requestTimeMs" id="20" type="OptionalInt64" sinceVersion="4" description="The request time, or 0 if there is none"/>
   </sbe:message>
   <!-- These requests never take effect. -->
   <sbe:message name="Refused" id="152">

@@ -66,7 +66,7 @@ public final class ExchangeSession {
     private final AnswerReporter answers;
     private final Subscriptions subscriptions;
     private final EventBacklogs.Backlog privateFrames;
-    private final LogTimeEstimate logTime;
+    private final ExchangeClock clock;
     private ObjIntConsumer<FeedKind> unsubscribeHandler = (_, _) -> {};
     private @Nullable ExchangeSession marketData;
 
@@ -104,7 +104,7 @@ public final class ExchangeSession {
         this.codecs = group.context.codecs;
         this.connector = new GatewayConnector(new ConnectorEvents(), group.context, options);
         this.requests = new RequestSender(codecs, listener::onOutcomeUnknown);
-        this.logTime = new LogTimeEstimate(group);
+        this.clock = new ExchangeClock(group);
         this.reads = new PendingReads(codecs);
         this.answers = new AnswerReporter(requests, reads, codecs.replyView, listener);
         this.subscriptions = new Subscriptions(codecs, listener);
@@ -135,7 +135,9 @@ public final class ExchangeSession {
                 return NOT_SUBMITTED;
             }
             scheduleFlush();
-            return requests.appendBatch(list, getLogTimeMs() + options.requestLifetimeMs(), group.getNowMs());
+            // Reads the clock, because a submit may be the thread's first action after a pause.
+            long expiresAtMs = clock.encodeExpiry(group.readClockMs(), options.requestLifetimeMs());
+            return requests.appendBatch(list, expiresAtMs, group.getNowMs());
         } finally {
             list.clear();
         }
@@ -325,7 +327,7 @@ public final class ExchangeSession {
 
     /** Returns an estimate of the exchange's log time, in Unix milliseconds. */
     public long getLogTimeMs() {
-        return logTime.getTimeMs();
+        return clock.getLogTimeMs(group.readClockMs());
     }
 
     private void scheduleFlush() {
@@ -379,7 +381,7 @@ public final class ExchangeSession {
             }
             if (nowMs - lastHeartbeatMs >= HEARTBEAT_INTERVAL_MS) {
                 lastHeartbeatMs = nowMs;
-                codecs.sendMessage(link, codecs.writer.begin(codecs.heartbeat));
+                codecs.sendHeartbeat(link);
                 scheduleFlush();
             }
         }
@@ -472,7 +474,7 @@ public final class ExchangeSession {
         lastReceiveMs = group.getNowMs();
         silenceStartMs = lastReceiveMs;
         lastHeartbeatMs = lastReceiveMs;
-        logTime.addSample(reply.timeMs());
+        clock.addSample(reply.timeMs(), reply.requestTimeMs());
         requests.restartSending(reply.windowSize());
         requests.sendWaiting(link);
         reads.resendAll(link);
@@ -513,7 +515,7 @@ public final class ExchangeSession {
                 connector.handleService();
                 ResultDecoder result = Messages.wrapDecoder(codecs.result, buffer, offset);
                 if (result.codeRaw() == ResultCode.EXPIRED.value()) {
-                    logTime.handleExpiry(result.timeMs());
+                    clock.handleExpiry(result.timeMs());
                 }
                 answers.handleResult(result);
             }
@@ -544,9 +546,10 @@ public final class ExchangeSession {
                 moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }
             case SubscriptionReplyDecoder.TEMPLATE_ID -> handleStreamFrame(buffer, offset, length);
-            case HeartbeatDecoder.TEMPLATE_ID ->
-                logTime.addSample(Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset)
-                        .timeMs());
+            case HeartbeatDecoder.TEMPLATE_ID -> {
+                HeartbeatDecoder heartbeat = Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset);
+                clock.addSample(heartbeat.timeMs(), heartbeat.requestTimeMs());
+            }
             case RebalanceDecoder.TEMPLATE_ID -> connector.preferNextGateway();
             case DrainingDecoder.TEMPLATE_ID -> connector.handleDraining();
             case ClosingDecoder.TEMPLATE_ID -> connector.handleClosing(buffer, offset);

@@ -251,7 +251,11 @@ final class ClientTable {
     }
 
     private void sendHeartbeat(ClientConnection client) {
-        output.sendNotice(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
+        output.sendNotice(
+                client,
+                output.begin(heartbeatEncoder)
+                        .timeMs(cluster.getLogTimeMs())
+                        .requestTimeMs(cluster.getRequestTimeMs()));
     }
 
     private void startSweep(long nowNs) {

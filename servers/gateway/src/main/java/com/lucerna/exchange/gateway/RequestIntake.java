@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.RequestExpiry;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
@@ -85,7 +86,8 @@ final class RequestIntake {
 
         long expiresAtMs = requests.expiresAtMs() != 0
                 ? requests.expiresAtMs()
-                : parts.cluster().getLogTimeMs() + DEFAULT_LIFETIME_MS;
+                : RequestExpiry.encodeExpiry(
+                        parts.cluster().getLogTimeMs(), parts.cluster().getRequestTimeMs(), DEFAULT_LIFETIME_MS);
         long previousSequence = client.lastForwardedSequence;
         int endIndex;
         for (int startIndex = 0; startIndex < commandCount; startIndex = endIndex) {

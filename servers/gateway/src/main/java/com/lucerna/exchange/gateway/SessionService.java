@@ -313,7 +313,8 @@ final class SessionService {
                 .windowSize(Limits.SESSION_WINDOW_SIZE)
                 .connectionNumber(connectionNumber)
                 .lastSequence(client.loginSequence)
-                .timeMs(parts.cluster().getLogTimeMs());
+                .timeMs(parts.cluster().getLogTimeMs())
+                .requestTimeMs(parts.cluster().getRequestTimeMs());
         ScopesEncoder scopes = replyEncoder.scopes();
         scopes.buffer().putByte(scopes.offset(), client.scopes);
         parts.output().send(client, replyEncoder);

@@ -7,6 +7,7 @@ import com.lucerna.exchange.operator.leadership.NodeHealth;
 import com.lucerna.exchange.operator.link.LinkProbe;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.SnapshotAligner;
+import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
@@ -39,6 +40,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     private final ProbeReplyEncoder probeEncoder = new ProbeReplyEncoder();
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private long lastStatusNs;
+    private boolean hasSentSteadyTime;
 
     PeerProtocol(OperatorSpec spec, ConsensusParts parts) {
         this.spec = spec;
@@ -46,10 +48,15 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     void sendStatusIfDue(long nowNs) {
-        if (lastStatusNs != 0 && nowNs - lastStatusNs < ServingStatus.INTERVAL_NS) {
+        // A new steady time goes out with the first batch, so that it outlives this leader.
+        boolean hasSteadyTime = parts.logClock.hasSteadyTime();
+        if (hasSteadyTime == hasSentSteadyTime
+                && lastStatusNs != 0
+                && nowNs - lastStatusNs < ServingStatus.INTERVAL_NS) {
             return;
         }
         lastStatusNs = nowNs;
+        hasSentSteadyTime = hasSteadyTime;
         for (int peerId = 0; peerId < spec.getOperatorCount(); peerId++) {
             sendPeerStatus(peerId);
         }
@@ -61,12 +68,15 @@ final class PeerProtocol implements OperatorLink.Handler {
                 && parts.raft.hasLiveLeader()
                 && !parts.logSpace.isClosedToPins());
 
+        LogClock.Sample clocks = parts.logClock.readSample();
+        long timeMs = clocks.confirmedTimeMs() == 0 ? clocks.wallTimeMs() : clocks.confirmedTimeMs();
         parts.peers
                 .beginMessage(peerStatusEncoder)
-                .timeMs(parts.logClock.getConfirmedTimeMs())
-                .clockStepMs(parts.logClock.getStepMs())
-                .isClockUncompared(FrameWriter.toFlag(!parts.logClock.isStartCompared()))
-                .majorityTimeMs(parts.logClock.getMajorityTimeMs())
+                .timeMs(timeMs)
+                .clockStepMs(clocks.wallTimeMs() - timeMs)
+                .isClockUncompared(FrameWriter.toFlag(clocks.confirmedTimeMs() == 0))
+                .majorityTimeMs(clocks.confirmedTimeMs())
+                .steadyTimeMs(clocks.steadyTimeMs())
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
                 .defectMask(parts.importer == null ? 0 : parts.standbyHealth.getOwnMask(parts.clock.nanoTime()))
@@ -176,18 +186,14 @@ final class PeerProtocol implements OperatorLink.Handler {
     /** A link keeps its order, so the peer wrote the status after it had answered the last probe whose reply is here. */
     private void recordPeerTime(int peerId, PeerStatusDecoder status) {
         LinkProbe probe = parts.health.getProbe(peerId);
+        // The first release answers no probes.
+        long maxAgeMs = status.probeId() == 0 ? 0 : LogClock.UNKNOWN_AGE_MS;
         if (probe.hasReply()) {
-            long maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
-            parts.logClock.recordMajorityTime(peerId, status.majorityTimeMs(), maxAgeMs);
-            if (status.isClockUncompared() == Flag.YES) {
-                parts.logClock.recordStartingPeerTime(peerId, status.timeMs(), status.clockStepMs(), maxAgeMs);
-            } else {
-                parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs(), maxAgeMs);
-            }
-        } else if (status.probeId() == 0) {
-            // The first release answers no probes.
-            parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs(), 0);
+            maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
         }
+        var sample = new LogClock.Sample(
+                status.timeMs() + status.clockStepMs(), status.majorityTimeMs(), status.steadyTimeMs());
+        parts.logClock.recordPeerSample(peerId, peerId == parts.raft.getLeaderId(), sample, maxAgeMs);
     }
 
     private void deliverRaftMessage(int peerId, Frame frame) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client.connection;
 
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
@@ -17,12 +18,24 @@ public final class FrameCodecs {
     public final MessageWriter writer = new MessageWriter();
     public final RequestsEncoder requests = new RequestsEncoder();
     public final ReadEncoder read = new ReadEncoder();
-    public final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+    private final UnsafeBuffer heartbeat = encodeHeartbeat();
     public final ResultDecoder result = new ResultDecoder();
     public final RefusedDecoder refused = new RefusedDecoder();
     public final ReadReplyDecoder readReply = new ReadReplyDecoder();
     public final HeartbeatDecoder gatewayHeartbeat = new HeartbeatDecoder();
     public final UnsafeBuffer replyView = new UnsafeBuffer();
+
+    public void sendHeartbeat(Link link) {
+        link.send(heartbeat, 0, heartbeat.capacity());
+    }
+
+    /** Omits the fields that only a gateway sets, because a gateway of an earlier release would refuse them. */
+    private UnsafeBuffer encodeHeartbeat() {
+        int length = MessageWriter.getMessageLength(writer.begin(new HeartbeatEncoder()));
+        var message = new UnsafeBuffer(new byte[length]);
+        message.putBytes(0, writer.getBuffer(), 0, length);
+        return new UnsafeBuffer(message, 0, MessageVersions.downgradeMessage(message, 0, length, /* version= */ 1));
+    }
 
     /** Sends the message that {@code encoder} wrote through {@link #writer}. */
     public void sendMessage(Link link, MessageEncoderFlyweight encoder) {

@@ -100,6 +100,7 @@ public final class OperatorLink {
     private long term;
     private long verifiedPosition;
     private long timeMs;
+    private long requestTimeMs;
     private int rulesVersion;
     private long disconnectRequestId;
     private int unusableMask;
@@ -273,6 +274,10 @@ public final class OperatorLink {
         return isElected;
     }
 
+    long getRequestTimeMs() {
+        return requestTimeMs;
+    }
+
     long getTimeMs() {
         return timeMs;
     }
@@ -291,6 +296,7 @@ public final class OperatorLink {
         term = status.term();
         verifiedPosition = status.verifiedPosition();
         timeMs = status.timeMs();
+        requestTimeMs = status.requestTimeMs();
         rulesVersion = status.rulesVersion();
         disconnectRequestId = status.disconnectRequestId();
         isElected = status.isElected() == Flag.YES;

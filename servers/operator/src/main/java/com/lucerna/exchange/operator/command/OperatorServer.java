@@ -35,6 +35,7 @@ import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.BootClock;
 import com.lucerna.exchange.transport.HistoryBinding;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
@@ -119,7 +120,7 @@ final class OperatorServer {
                 new AgentRuntime(
                         role -> getLoop(role).createNetwork(credentials),
                         role -> getLoop(role)::wake,
-                        SystemNanoClock.INSTANCE,
+                        BootClock.INSTANCE,
                         SystemEpochClock.INSTANCE,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         metrics),

@@ -133,6 +133,7 @@ public final class EngineAgent implements Agent {
         slot.timeMs = current.getState().getTimeMs();
         slot.hasPendingWork = engine.hasPendingWork();
         slot.nextDeadlineMs = engine.getNextDeadlineMs();
+        engine.readTimes(slot.times);
         slot.depositCursor = engine.getDepositCursor();
         slot.minRulesVersion = engine.getMinRulesVersion();
         slot.memoryBytes = engine.getMemoryBytes();

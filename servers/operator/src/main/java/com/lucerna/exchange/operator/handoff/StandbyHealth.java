@@ -85,6 +85,7 @@ public final class StandbyHealth {
 
     /** Records the cluster time of blue's leader. */
     void recordSourceTime(long timeMs) {
+        logClock.recordSourceLeader();
         sourceClock.recordTime(timeMs, logClock.getMonotonicMs());
     }
 

@@ -1,12 +1,14 @@
 package com.lucerna.exchange.operator.replica;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.EngineTimes;
 import com.lucerna.exchange.engine.EpochSchedule;
 import com.lucerna.exchange.operator.execution.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** The consensus agent's copy of the engine's values after the last hashed entry. */
 public final class EngineStatus {
+    private final EngineTimes times = new EngineTimes();
     private long position;
     private long timeMs;
     private boolean hasPendingWork;
@@ -20,6 +22,7 @@ public final class EngineStatus {
     void copyFrom(Slot slot) {
         position = slot.position;
         timeMs = slot.timeMs;
+        times.copyFrom(slot.times);
         hasPendingWork = slot.hasPendingWork;
         executionNs = slot.hasEffect ? slot.executionNs : executionNs;
         nextDeadlineMs = slot.nextDeadlineMs;
@@ -35,6 +38,11 @@ public final class EngineStatus {
 
     public long getTimeMs() {
         return timeMs;
+    }
+
+    /** Returns an object that later entries update. Do not change it. */
+    public EngineTimes getTimes() {
+        return times;
     }
 
     public boolean hasPendingWork() {

@@ -3,16 +3,19 @@ package com.lucerna.exchange.operator.sequencer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * The times that a leader assigns to entries. When most clocks step, either the time before the step or the time after it
- * is true, so both go to the engine as bounds. Log time cannot go back, and follows only a confirmed step.
+ * The cluster's clocks. Steady time measures durations, and reads no wall clock. Confirmed time is the median of the
+ * wall clocks without a recent step. During such a step, the times with and without it go to the engine as bounds of the
+ * true time. Log time follows confirmed time, but never goes back.
  */
 public final class LogClock {
+    /** Of a sample with this age only the steady time counts, as a lower bound. */
+    public static final long UNKNOWN_AGE_MS = Integer.MAX_VALUE;
+
     /** Two leaders' clocks can differ by this much. A bound that is nearer to log time counts as equal to it. */
     private static final long MAX_SKEW_MS = 2 * MedianClock.TOLERANCE_MS;
 
@@ -22,28 +25,26 @@ public final class LogClock {
     /** Each connected peer has sent its time again this long after a step. */
     private static final long RESAMPLING_MS = TimeUnit.NANOSECONDS.toMillis(ServingStatus.INTERVAL_NS) + 25;
 
-    /** A step counts as unconfirmed for this long after the last sample that had one. */
-    private static final long STEP_REPORT_TIMEOUT_MS = 1_000;
-
-    // The speeds of a log that is ahead of the clocks. With a small lead the timers run on log time, and slow down too.
+    // The speeds of a log that is ahead of the clocks.
     private static final long PERCENT = 100;
     private static final long LARGE_LEAD_SPEED_PERCENT = 50;
     private static final long SMALL_LEAD_SPEED_PERCENT = 99;
 
     private final int operatorId;
-    private final StepFilter stepFilter;
     private final EpochClock wallClock;
     private final NanoClock monotonicClock;
-    private final MedianClock confirmedClock;
-    private final MedianClock steppedClock;
-
-    /** The medians that peers report while this operator starts. They can include its clock from before the start. */
-    private final MedianClock reportedMajorityClock;
-
-    private long stepReportDeadlineMs = Long.MIN_VALUE;
+    private final MedianClock medianClock;
+    private final StepFilter ownSteps;
+    private final StepFilter medianSteps;
+    private final SharedClock confirmedClock = new SharedClock();
+    private final SharedClock steadyClock = new SharedClock();
 
     /** For each operator, the earliest monotonic time at which it can have read its last sample. */
     private final long[] sampleMonotonicTimesMs;
+
+    // The last readings of the own clocks.
+    private long monotonicMs;
+    private long wallTimeMs;
 
     /** The last log time, advanced at the speed of a log that is ahead, in hundredths of a millisecond. */
     private long slewedTime;
@@ -54,8 +55,11 @@ public final class LogClock {
     private boolean isMedianDisputed;
 
     private boolean isDisputeLogged = true;
-    /** Whether the own clock has been compared with a time on which a majority agrees. */
-    private boolean isStartCompared;
+
+    /** Whether confirmed time originates from a majority of clocks that agreed. Until then it is provisional. */
+    private boolean isEstablished;
+
+    private boolean hasFollowedSource;
 
     /** How far log time is ahead of the confirmed time, as the offsets report it. */
     private long leadMs;
@@ -67,134 +71,103 @@ public final class LogClock {
         this.operatorId = operatorId;
         this.wallClock = wallClock;
         this.monotonicClock = monotonicClock;
-        confirmedClock = new MedianClock(operatorCount);
-        steppedClock = new MedianClock(operatorCount);
-        reportedMajorityClock = new MedianClock(operatorCount);
+        medianClock = new MedianClock(operatorCount);
         sampleMonotonicTimesMs = new long[operatorCount];
         Arrays.fill(sampleMonotonicTimesMs, Long.MIN_VALUE);
         slewMonotonicMs = getMonotonicMs();
-        stepFilter = new StepFilter(wallClock.time(), getMonotonicMs());
-        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
+        ownSteps = new StepFilter(wallClock.time(), getMonotonicMs());
+        medianSteps = new StepFilter(wallClock.time(), getMonotonicMs());
+        medianClock.recordTime(operatorId, wallClock.time(), getMonotonicMs(), 0);
     }
 
-    /** Returns the wall clock without an unconfirmed step. */
-    public long getConfirmedTimeMs() {
-        return stepFilter.filterTime(wallClock.time(), getMonotonicMs());
+    /** One operator's clocks. {@code confirmedTimeMs} and {@code steadyTimeMs} are not positive if it does not know them. */
+    public record Sample(long wallTimeMs, long confirmedTimeMs, long steadyTimeMs) {}
+
+    /** Reads the clocks for a peer's {@link #recordPeerSample}. */
+    public Sample readSample() {
+        return new Sample(wallClock.time(), isEstablished ? getClusterTimeMs() : SharedClock.NO_TIME, getSteadyMs());
     }
 
-    /** Returns the step that the last {@link #getConfirmedTimeMs} omitted. */
-    public long getStepMs() {
-        return stepFilter.getStepMs();
-    }
-
-    /** Records the wall clock that a peer read at most {@code maxAgeMs} ago. */
-    public void recordPeerTime(int peerId, long confirmedTimeMs, long stepMs, long maxAgeMs) {
-        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
-        recordTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
-        if (!isStartCompared) {
-            findTimeBeforeStepMs(getMonotonicMs()).ifPresent(this::compareStartWithMajority);
+    /** Records the clocks that a peer read at most {@code maxAgeMs} ago. */
+    public void recordPeerSample(int peerId, boolean isLeader, Sample sample, long maxAgeMs) {
+        readOwnClocks();
+        steadyClock.recordPeerTime(peerId, isLeader, sample.steadyTimeMs(), monotonicMs, maxAgeMs);
+        if (maxAgeMs == UNKNOWN_AGE_MS) {
+            return;
         }
-    }
-
-    /**
-     * Records the clock of a peer that has not compared it since its start, and so may report a step as confirmed. While
-     * any operator has an unconfirmed step, the peer keeps its last confirmed time, unless this operator is starting too.
-     */
-    public void recordStartingPeerTime(int peerId, long confirmedTimeMs, long stepMs, long maxAgeMs) {
-        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
-        if (isStartCompared && getMonotonicMs() < stepReportDeadlineMs) {
-            recordSteppedTime(peerId, confirmedTimeMs + stepMs, maxAgeMs);
-        } else {
-            recordPeerTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
-        }
-    }
-
-    /** Returns the confirmed median for starting peers, or 0 if this operator is starting or knows too few clocks. */
-    public long getMajorityTimeMs() {
-        return isStartCompared
-                        && confirmedClock.findMajorityTimeMs(getMonotonicMs()).isPresent()
-                ? getClusterTimeMs()
-                : 0;
-    }
-
-    /** Records a peer's {@link #getMajorityTimeMs}, before its clock. {@code timeMs} is negative from an earlier release. */
-    public void recordMajorityTime(int peerId, long timeMs, long maxAgeMs) {
-        if (!isStartCompared && timeMs > 0) {
-            reportedMajorityClock.recordTime(peerId, timeMs, getMonotonicMs(), maxAgeMs);
-        }
-    }
-
-    public boolean isStartCompared() {
-        return isStartCompared;
-    }
-
-    /**
-     * Returns the time that the own clock would show without a step before the start, once the peers' clocks suffice.
-     * It most likely stepped together with the nearest clock if it is ahead of a majority, or if that clock stepped forward
-     * to it and no majority agrees with it. The earlier of that clock's time and the majority's is then the safe one,
-     * because log time cannot go back.
-     */
-    private OptionalLong findTimeBeforeStepMs(long monotonicMs) {
-        OptionalLong majorityTimeMs = confirmedClock.findMajorityTimeBehindMs(operatorId, monotonicMs);
-        int nearestPeerId = steppedClock.findNearestPeerId(operatorId, confirmedClock::isKnown);
-        if (majorityTimeMs.isEmpty()) {
-            majorityTimeMs = confirmedClock.findMajorityTimeMs(monotonicMs);
-            if (majorityTimeMs.isEmpty()
-                    || confirmedClock.canAgreeWithMajority(operatorId)
-                    || !hasSteppedForwardToOwnClock(nearestPeerId, monotonicMs)) {
-                return majorityTimeMs;
+        medianClock.recordTime(operatorId, wallTimeMs, monotonicMs, 0);
+        medianClock.recordTime(peerId, sample.wallTimeMs(), monotonicMs, maxAgeMs);
+        sampleMonotonicTimesMs[peerId] = monotonicMs - maxAgeMs;
+        if (!isEstablished && (sample.confirmedTimeMs() > SharedClock.NO_TIME || medianClock.isDetermined())) {
+            isEstablished = true;
+            // After a step, the majority may agree on the stepped time, which must be confirmed first.
+            if (ownSteps.getLastStepMonotonicMs() == StepFilter.NO_STEP) {
+                confirmedClock.clearTime();
             }
         }
-        long nearestPeerTimeMs = confirmedClock.getTimeMs(nearestPeerId, monotonicMs);
-        return OptionalLong.of(Math.min(majorityTimeMs.getAsLong(), nearestPeerTimeMs));
+        confirmedClock.recordPeerTime(peerId, isLeader, sample.confirmedTimeMs(), monotonicMs, maxAgeMs);
+        updateConfirmedTimeMs(SharedClock.NO_TIME);
     }
 
-    /** Returns whether an unconfirmed forward step has brought the peer's clock nearer to the own one. */
-    private boolean hasSteppedForwardToOwnClock(int peerId, long monotonicMs) {
-        long ownTimeMs = confirmedClock.getTimeMs(operatorId, monotonicMs);
-        long lagBeforeStepMs = ownTimeMs - confirmedClock.getTimeMs(peerId, monotonicMs);
-        long distanceAfterStepMs = Math.abs(ownTimeMs - steppedClock.getTimeMs(peerId, monotonicMs));
-        return lagBeforeStepMs - distanceAfterStepMs > MAX_SKEW_MS;
+    /** A pause of the thread between the two readings would look like a step, so they are repeated after one. */
+    private void readOwnClocks() {
+        do {
+            monotonicMs = getMonotonicMs();
+            wallTimeMs = wallClock.time();
+        } while (getMonotonicMs() - monotonicMs > 1);
+        ownSteps.recordTime(wallTimeMs, monotonicMs);
     }
 
-    /** This operator may have started during a step. Otherwise a rolling restart would confirm that at once. */
-    private void compareStartWithMajority(long estimatedTimeMs) {
-        isStartCompared = true;
-        // The peers' own clocks do not show which of two that disagree was right before the step. Their medians do.
-        long majorityTimeMs = reportedMajorityClock.isEmpty() || confirmedClock.canAgreeWithMajority(operatorId)
-                ? estimatedTimeMs
-                : reportedMajorityClock.getUpperMedianMs(getMonotonicMs());
-        stepFilter.assumeStepFrom(majorityTimeMs, getMonotonicMs());
-        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
-    }
-
-    private void recordTime(int id, long confirmedTimeMs, long stepMs, long maxAgeMs) {
-        if (stepMs != 0) {
-            stepReportDeadlineMs = getMonotonicMs() + STEP_REPORT_TIMEOUT_MS;
+    /** Returns the confirmed time. Until there is one, {@code logTimeMs} decides between two middle clocks. */
+    private long updateConfirmedTimeMs(long logTimeMs) {
+        long expectedMs = confirmedClock.isSet() ? confirmedClock.getTimeMs(monotonicMs) : logTimeMs;
+        long medianMs = medianClock.selectTimeMs(wallTimeMs, monotonicMs, expectedMs);
+        long confirmedMs =
+                medianSteps.filterTime(medianMs, confirmedClock.isSet() ? expectedMs : medianMs, monotonicMs);
+        if (confirmedClock.isSet() || isEstablished) {
+            confirmedClock.setTime(confirmedMs, monotonicMs);
         }
-        confirmedClock.recordTime(id, confirmedTimeMs, getMonotonicMs(), maxAgeMs);
-        recordSteppedTime(id, confirmedTimeMs + stepMs, maxAgeMs);
+        return confirmedMs;
     }
 
-    private void recordSteppedTime(int id, long timeMs, long maxAgeMs) {
-        long monotonicMs = getMonotonicMs();
-        steppedClock.recordTime(id, timeMs, monotonicMs, maxAgeMs);
-        sampleMonotonicTimesMs[id] = monotonicMs - maxAgeMs;
+    public boolean hasSteadyTime() {
+        return steadyClock.isSet();
+    }
+
+    /** Returns the present steady time, or 0 until this operator has led or heard of it. */
+    public long getSteadyMs() {
+        return steadyClock.getTimeMs(getMonotonicMs());
+    }
+
+    /** On the leader, after {@link #advanceLogTimeMs}: raises that instant's steady time to {@code minTimeMs}, and returns it. */
+    long advanceSteadyMs(long minTimeMs) {
+        long steadyMs = Math.max(minTimeMs, steadyClock.getTimeMs(monotonicMs));
+        steadyClock.setTime(steadyMs, monotonicMs);
+        return steadyMs;
+    }
+
+    /** Records that this operator executes the previous generation's batches as that logs them. */
+    public void recordSourceLeader() {
+        hasFollowedSource = true;
+    }
+
+    boolean hasFollowedSource() {
+        return hasFollowedSource;
     }
 
     /** Returns the log time for an entry that follows one at {@code previousTimeMs}, and sets the offsets for it. */
     long advanceLogTimeMs(long previousTimeMs) {
-        long monotonicMs = getMonotonicMs();
-        long wallTimeMs = wallClock.time();
-        long confirmedMs = confirmedClock.selectTimeMs(
-                stepFilter.filterTime(wallTimeMs, monotonicMs), monotonicMs, previousTimeMs);
-        long steppedMs = steppedClock.selectTimeMs(wallTimeMs, monotonicMs, previousTimeMs);
-
-        long upperMedianMs = confirmedClock.getUpperMedianMs(monotonicMs);
+        readOwnClocks();
+        long confirmedMs = updateConfirmedTimeMs(previousTimeMs);
+        if (!confirmedClock.isSet() && hasCurrentMajority()) {
+            confirmedClock.setTime(confirmedMs, monotonicMs);
+        }
+        long steppedMs = confirmedMs + medianSteps.getStepMs();
+        long upperMedianMs = medianClock.getUpperMedianMs(monotonicMs);
         isMedianDisputed = isDisputeLogged
-                && upperMedianMs - confirmedMs > MAX_SKEW_MS
+                && upperMedianMs - steppedMs > MAX_SKEW_MS
                 && (isMedianDisputed || Math.abs(confirmedMs - previousTimeMs) > MAX_ENTRY_INTERVAL_MS);
-        slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs, monotonicMs));
+        slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs));
         slewMonotonicMs = monotonicMs;
         long timeMs = Math.max(confirmedMs, slewedTime / PERCENT);
         // A lead that has been logged stays logged until it is gone. Dropping it earlier would count as elapsed time.
@@ -219,33 +192,33 @@ public final class LogClock {
     boolean hasCurrentMajority() {
         int currentCount = 0;
         for (int id = 0; id < sampleMonotonicTimesMs.length; id++) {
-            if (id == operatorId || sampleMonotonicTimesMs[id] > stepFilter.getLastStepMonotonicMs()) {
+            if (id == operatorId || sampleMonotonicTimesMs[id] > ownSteps.getLastStepMonotonicMs()) {
                 currentCount++;
             }
         }
         return currentCount > sampleMonotonicTimesMs.length / 2
-                && slewMonotonicMs >= stepFilter.getLastStepMonotonicMs() + RESAMPLING_MS;
+                && monotonicMs >= ownSteps.getLastStepMonotonicMs() + RESAMPLING_MS;
     }
 
     /** Returns the median of the operators' clocks, without an unconfirmed step. */
     public long getClusterTimeMs() {
-        return confirmedClock.clampToLowerMedianMs(getConfirmedTimeMs(), getMonotonicMs());
+        readOwnClocks();
+        long confirmedMs = updateConfirmedTimeMs(SharedClock.NO_TIME);
+        return medianSteps.getStepMs() == 0 ? medianClock.clampToMedianMs(confirmedMs, monotonicMs) : confirmedMs;
     }
 
     /** Returns that median with an unconfirmed step. */
     public long getSteppedClusterTimeMs() {
-        return steppedClock.clampToLowerMedianMs(wallClock.time(), getMonotonicMs());
+        return getClusterTimeMs() + medianSteps.getStepMs();
     }
 
     /** Returns how far this operator's wall clock is ahead of the median, or of the log if that is later. */
     public long getClockOffsetMs() {
-        long monotonicMs = getMonotonicMs();
-        long wallTimeMs = wallClock.time();
         long medianMs = getClusterTimeMs();
-        return wallTimeMs - Math.max(medianMs, computeSlewedTime(medianMs, monotonicMs) / PERCENT);
+        return wallTimeMs - Math.max(medianMs, computeSlewedTime(medianMs) / PERCENT);
     }
 
-    private long computeSlewedTime(long clockMs, long monotonicMs) {
+    private long computeSlewedTime(long clockMs) {
         long elapsedMs = monotonicMs - slewMonotonicMs;
         return Math.clamp(
                 (clockMs + MedianClock.TOLERANCE_MS) * PERCENT,

@@ -1,10 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.OptionalLong;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * The median of one clock of each operator. A sample has an unknown age, so each clock is kept as a lower and an upper
@@ -74,56 +70,15 @@ final class MedianClock {
         }
     }
 
-    /** Returns the lower median if no unknown clock can move it: all are known, or a majority of all operators agrees with it. */
-    OptionalLong findMajorityTimeMs(long monotonicMs) {
+    /** Returns whether no unknown clock can move the median: all are known, or a majority of all operators agrees. */
+    boolean isDetermined() {
         int majorityCount = minOffsetsMs.length / 2 + 1;
         for (int index = 0; index + majorityCount <= knownCount; index++) {
-            if (knownCount == minOffsetsMs.length
-                    || sortedMinOffsetsMs[index + majorityCount - 1] - sortedMinOffsetsMs[index] <= 2 * TOLERANCE_MS) {
-                return OptionalLong.of(monotonicMs + sortedMinOffsetsMs[(knownCount - 1) / 2]);
+            if (sortedMinOffsetsMs[index + majorityCount - 1] - sortedMinOffsetsMs[index] <= 2 * TOLERANCE_MS) {
+                return true;
             }
         }
-        return OptionalLong.empty();
-    }
-
-    /** Returns the latest time of the earliest majority of all operators, if it is certainly far behind that operator's. */
-    OptionalLong findMajorityTimeBehindMs(int operatorId, long monotonicMs) {
-        int index = minOffsetsMs.length / 2;
-        return index < knownCount && minOffsetsMs[operatorId] - sortedMaxOffsetsMs[index] >= StepFilter.MIN_STEP_MS
-                ? OptionalLong.of(monotonicMs + sortedMinOffsetsMs[index])
-                : OptionalLong.empty();
-    }
-
-    /** Returns whether the samples allow that a majority of all operators, with that operator, agrees with its clock. */
-    boolean canAgreeWithMajority(int operatorId) {
-        long agreeingCount = IntStream.range(0, minOffsetsMs.length)
-                .filter(id -> isKnown(id)
-                        && minOffsetsMs[id] - maxOffsetsMs[operatorId] <= 2 * TOLERANCE_MS
-                        && minOffsetsMs[operatorId] - maxOffsetsMs[id] <= 2 * TOLERANCE_MS)
-                .count();
-        return agreeingCount > minOffsetsMs.length / 2;
-    }
-
-    boolean isEmpty() {
-        return knownCount == 0;
-    }
-
-    boolean isKnown(int operatorId) {
-        return minOffsetsMs[operatorId] != UNKNOWN;
-    }
-
-    /** Returns the other operator whose clock is nearest to that operator's, among those that pass {@code idFilter}. One must be known. */
-    int findNearestPeerId(int operatorId, IntPredicate idFilter) {
-        return IntStream.range(0, minOffsetsMs.length)
-                .filter(id -> id != operatorId && isKnown(id) && idFilter.test(id))
-                .boxed()
-                .min(Comparator.comparingLong(id -> Math.abs(minOffsetsMs[id] - minOffsetsMs[operatorId])))
-                .orElseThrow();
-    }
-
-    /** Returns a time that a known clock has certainly reached. */
-    long getTimeMs(int operatorId, long monotonicMs) {
-        return monotonicMs + minOffsetsMs[operatorId];
+        return knownCount == minOffsetsMs.length;
     }
 
     private void sortOffsets() {
@@ -131,17 +86,21 @@ final class MedianClock {
         copySorted(maxOffsetsMs, sortedMaxOffsetsMs);
     }
 
-    /** Returns the time within the bounds of the lower median that is nearest to {@code ownTimeMs}. */
-    long clampToLowerMedianMs(long ownTimeMs, long monotonicMs) {
-        return clampToBoundsMs(ownTimeMs, monotonicMs, (knownCount - 1) / 2);
+    /** Returns the time within the bounds of the middle clocks that is nearest to {@code timeMs}. */
+    long clampToMedianMs(long timeMs, long monotonicMs) {
+        return Math.clamp(
+                timeMs,
+                monotonicMs + sortedMinOffsetsMs[(knownCount - 1) / 2],
+                monotonicMs + sortedMaxOffsetsMs[knownCount / 2]);
     }
 
     /** Returns {@code ownTimeMs} unless the samples prove that it is far from the median, and then its lower bound. */
-    long selectTimeMs(long ownTimeMs, long monotonicMs, long logTimeMs) {
-        // Of two middle clocks the earlier is the safe one, because log time cannot go back, unless the log refutes it.
+    long selectTimeMs(long ownTimeMs, long monotonicMs, long expectedTimeMs) {
+        // Of two middle clocks the earlier is the safe one, because log time cannot go back, unless expectedTimeMs
+        // refutes it.
         int index = (knownCount - 1) / 2;
-        long logLeadMs = logTimeMs - monotonicMs - sortedMinOffsetsMs[index];
-        if (logLeadMs > 4 * TOLERANCE_MS && monotonicMs + sortedMinOffsetsMs[knownCount / 2] - logTimeMs < logLeadMs) {
+        long leadMs = expectedTimeMs - monotonicMs - sortedMinOffsetsMs[index];
+        if (leadMs > 4 * TOLERANCE_MS && monotonicMs + sortedMinOffsetsMs[knownCount / 2] - expectedTimeMs < leadMs) {
             index = knownCount / 2;
         }
         return Math.abs(ownTimeMs - clampToBoundsMs(ownTimeMs, monotonicMs, index)) <= TOLERANCE_MS

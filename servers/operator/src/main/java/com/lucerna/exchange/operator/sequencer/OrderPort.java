@@ -207,6 +207,7 @@ public final class OrderPort extends FrameListener {
 
     private void sendStatus(Link link, long probeId) {
         status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLatestTimeMs())
+                .requestTimeMs(sequencer.getRequestTimeMs())
                 .historyId(spec.historyId())
                 .rulesVersion(sequencer.getRulesVersion())
                 .disconnectRequestId(sequencer.getDisconnectRequestId())

@@ -12,7 +12,6 @@ import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.Admission;
-import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectReportDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -38,10 +37,6 @@ public final class Sequencer {
     /** Blue measures green's lag in log time, which must therefore advance while a handoff is announced. */
     private static final long ANNOUNCED_BATCH_INTERVAL_MS = 5;
 
-    /** The engine converts its deadlines to log time with the last logged offsets, so a timer is late by their error. */
-    private static final long MAX_OFFSET_ERROR_MS = 10;
-
-    private static final long MAX_V2_STEP_MS = TimeUnit.HOURS.toMillis(1);
     static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private final OperatorSettings settings;
@@ -50,7 +45,7 @@ public final class Sequencer {
     private final OutputHasher hasher;
     private final ExecutionProgress progress;
     private final LogAppender appender;
-    private final LogClock clock;
+    private final BatchClock clock;
     private final EpochEnder epochEnder;
     private final RegistryFeed registry;
     private final ClusterLogSpace logSpace;
@@ -65,12 +60,10 @@ public final class Sequencer {
     private final MessageListWriter ownInputs = new MessageListWriter();
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
     private final MessageListWriter clockInput = new MessageListWriter();
-    private final ClockInputEncoder clockEncoder = new ClockInputEncoder();
     private final OutageInputEncoder outageEncoder = new OutageInputEncoder();
     private final MemoryPressureInputEncoder pressureEncoder = new MemoryPressureInputEncoder();
     private long outageMs;
     private boolean isBatchRequested;
-    private long loggedOffsetMs;
     private boolean isAccepting;
     private long acceptingTerm;
     private long queuedDepositNumber;
@@ -90,7 +83,7 @@ public final class Sequencer {
         this.hasher = replica.getHasher();
         this.progress = replica.getProgress();
         this.appender = appender;
-        this.clock = clock;
+        this.clock = new BatchClock(clock, hasher.getEngineStatus().getTimes());
         this.epochEnder = epochEnder;
         this.registry = registry;
         this.logSpace = logSpace;
@@ -105,6 +98,7 @@ public final class Sequencer {
      * gateways, which resend. Call it once in a duty cycle, so that every stop is reported.
      */
     public void updateAcceptance() {
+        clock.observeExecution();
         if (isAccepting && (!canAppendBatches() || raft.getTerm() != acceptingTerm)) {
             isAccepting = false;
             inputs.clear();
@@ -201,10 +195,11 @@ public final class Sequencer {
             return 0;
         }
         ClusterState state = appender.getProjectedState();
-        long timeMs = advanceLogTimeMs(state);
-        if (!clock.hasCurrentMajority()
-                || (state.getRulesVersion() >= RulesVersion.V4
-                        && !disconnectBarrier.tryPass(state.getTimeMs(), timeMs))) {
+        if (!clock.tryAdvanceTime(state)) {
+            return 0;
+        }
+        long timeMs = clock.getTimeMs();
+        if (state.getRulesVersion() >= RulesVersion.V4 && !disconnectBarrier.tryPass(state.getTimeMs(), timeMs)) {
             return 0;
         }
         if (isEpochEndDue(state, timeMs) && !epochEnder.postponeEpochEnd(timeMs)) {
@@ -228,15 +223,8 @@ public final class Sequencer {
     }
 
     private boolean appendBatch(ClusterState state, long timeMs) {
-        long earliestOffsetMs = hasRuleClocks(state) ? clock.getEarliestOffsetMs() : 0;
-        long latestOffsetMs = hasRuleClocks(state) ? clock.getLatestOffsetMs() : 0;
         clockInput.clear();
-        if (earliestOffsetMs != 0 || latestOffsetMs != 0) {
-            clockInput.end(clockInput
-                    .begin(clockEncoder)
-                    .earliestOffsetMs(earliestOffsetMs)
-                    .latestOffsetMs(latestOffsetMs));
-        }
+        clock.encodeInputs(clockInput);
         if (outageMs > 0 && state.getRulesVersion() >= RulesVersion.V4) {
             clockInput.end(clockInput.begin(outageEncoder).durationMs(Math.clamp(outageMs, 0, Integer.MAX_VALUE)));
         }
@@ -247,21 +235,9 @@ public final class Sequencer {
         if (!queue.appendBatch(appender, timeMs, clockInput)) {
             return false;
         }
-        loggedOffsetMs = clock.getLatestOffsetMs();
+        clock.recordAppend();
         isBatchRequested = false;
         return true;
-    }
-
-    /** Rules version 2 knows only log time, so that follows a forward step at once unless a wrong one would last for long. */
-    private long advanceLogTimeMs(ClusterState state) {
-        clock.setRulesVersion(state.getRulesVersion());
-        long timeMs = clock.advanceLogTimeMs(state.getTimeMs());
-        long stepMs = Math.max(0, clock.getLatestOffsetMs());
-        return hasRuleClocks(state) || stepMs > MAX_V2_STEP_MS ? timeMs : timeMs + stepMs;
-    }
-
-    private static boolean hasRuleClocks(ClusterState state) {
-        return state.getRulesVersion() >= RulesVersion.V3;
     }
 
     private boolean isEpochEndDue(ClusterState state, long timeMs) {
@@ -289,8 +265,7 @@ public final class Sequencer {
         boolean isTimerDue = timeMs >= engineStatus.getNextDeadlineMs()
                 && (state.getTimeMs() < engineStatus.getNextDeadlineMs() || outstandingCount == 0);
         boolean isSliceDue = engineStatus.hasPendingWork() && outstandingCount < BatchWindow.MIN_BATCH_COUNT;
-        boolean isOffsetDue = Math.abs(clock.getLatestOffsetMs() - loggedOffsetMs) >= MAX_OFFSET_ERROR_MS;
-        return isSliceDue || isTimerDue || isOffsetDue || timeMs - state.getTimeMs() >= intervalMs;
+        return isSliceDue || isTimerDue || clock.hasStaleOffsets() || timeMs - state.getTimeMs() >= intervalMs;
     }
 
     private void queueDeposits() {
@@ -352,7 +327,11 @@ public final class Sequencer {
     /** Returns the time against which the engine would now check the expiry of a request. */
     long getLatestTimeMs() {
         ClusterState state = isAccepting ? appender.getProjectedState() : replica.getSubmittedState();
-        long timeMs = advanceLogTimeMs(state);
-        return hasRuleClocks(state) ? timeMs + clock.getLatestOffsetMs() : timeMs;
+        return clock.readLatestTimeMs(state);
+    }
+
+    /** See {@link BatchClock#readRequestTimeMs}. */
+    long getRequestTimeMs() {
+        return isAccepting ? clock.readRequestTimeMs(appender.getProjectedState()) : 0;
     }
 }

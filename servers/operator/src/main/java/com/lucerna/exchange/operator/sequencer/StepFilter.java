@@ -2,59 +2,55 @@ package com.lucerna.exchange.operator.sequencer;
 
 import java.util.concurrent.TimeUnit;
 
-/**
- * Separates a step of the wall clock from its time until the step has lasted. A step shows as a change in the wall
- * clock's offset from the monotonic clock, both when the wall clock is set and when the machine was suspended.
- */
+/** Detects the steps of a wall clock, as changes in its offset from the monotonic clock, and delays each until it has lasted. */
 final class StepFilter {
-    private static final long MAX_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(10);
-    private static final long MIN_CONFIRMATION_MS = TimeUnit.SECONDS.toMillis(5);
+    static final long NO_STEP = Long.MIN_VALUE;
+
     /** Below the documented 1 s, because a step of exactly that size measures less after rounding. */
-    static final long MIN_STEP_MS = 900;
+    private static final long MIN_STEP_MS = 900;
+
+    private static final long MIN_CONFIRMATION_MS = TimeUnit.SECONDS.toMillis(5);
+    private static final long MAX_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(10);
 
     /** Log time needs longer to recover from a larger wrong step, so such a step must last longer. */
     private static final long CONFIRMATION_DIVISOR = 100;
 
-    private long confirmedOffsetMs;
-    private long latestOffsetMs;
-    private long lastStepMonotonicMs = Long.MIN_VALUE;
+    private long offsetMs;
+    private long stepMs;
+    private long lastStepMonotonicMs = NO_STEP;
 
     StepFilter(long wallTimeMs, long monotonicMs) {
-        confirmedOffsetMs = wallTimeMs - monotonicMs;
-        latestOffsetMs = confirmedOffsetMs;
+        offsetMs = wallTimeMs - monotonicMs;
     }
 
-    /** Returns the wall time without an unconfirmed step. */
-    long filterTime(long wallTimeMs, long monotonicMs) {
-        long offsetMs = wallTimeMs - monotonicMs;
+    void recordTime(long wallTimeMs, long monotonicMs) {
+        if (Math.abs(wallTimeMs - monotonicMs - offsetMs) >= MIN_STEP_MS) {
+            lastStepMonotonicMs = monotonicMs;
+        }
+        offsetMs = wallTimeMs - monotonicMs;
+    }
+
+    /** Records and returns {@code wallTimeMs}, but returns {@code expectedTimeMs} while the two differ by an unconfirmed step. */
+    long filterTime(long wallTimeMs, long expectedTimeMs, long monotonicMs) {
+        recordTime(wallTimeMs, monotonicMs);
+        long distanceMs = Math.abs(wallTimeMs - expectedTimeMs);
+        if (stepMs == 0 && distanceMs >= MIN_STEP_MS) {
+            lastStepMonotonicMs = monotonicMs;
+        }
         // A pending step must not be confirmed because its measurement falls just below the threshold.
-        long minStepMs = getStepMs() == 0 ? MIN_STEP_MS : MIN_STEP_MS / 2;
-        if (Math.abs(offsetMs - latestOffsetMs) >= MIN_STEP_MS) {
-            lastStepMonotonicMs = monotonicMs;
-        }
-        latestOffsetMs = offsetMs;
-        long stepMs = Math.abs(getStepMs());
-        long confirmationMs = Math.clamp(stepMs / CONFIRMATION_DIVISOR, MIN_CONFIRMATION_MS, MAX_CONFIRMATION_MS);
-        if (stepMs < minStepMs || monotonicMs >= lastStepMonotonicMs + confirmationMs) {
-            confirmedOffsetMs = offsetMs;
-        }
-        return monotonicMs + confirmedOffsetMs;
-    }
-
-    /** Counts the wall clock's difference from {@code timeMs} as a step that happens now, unless it is too small for one. */
-    void assumeStepFrom(long timeMs, long monotonicMs) {
-        if (Math.abs(latestOffsetMs - (timeMs - monotonicMs)) >= MIN_STEP_MS && getStepMs() == 0) {
-            confirmedOffsetMs = timeMs - monotonicMs;
-            lastStepMonotonicMs = monotonicMs;
-        }
+        long minStepMs = stepMs == 0 ? MIN_STEP_MS : MIN_STEP_MS / 2;
+        long confirmationMs = Math.clamp(distanceMs / CONFIRMATION_DIVISOR, MIN_CONFIRMATION_MS, MAX_CONFIRMATION_MS);
+        boolean isPending = distanceMs >= minStepMs && monotonicMs < lastStepMonotonicMs + confirmationMs;
+        stepMs = isPending ? wallTimeMs - expectedTimeMs : 0;
+        return wallTimeMs - stepMs;
     }
 
     /** Returns the step that the last {@link #filterTime} omitted. */
     long getStepMs() {
-        return latestOffsetMs - confirmedOffsetMs;
+        return stepMs;
     }
 
-    /** Returns {@link Long#MIN_VALUE} before the first step. */
+    /** Returns {@link #NO_STEP} before the first step. */
     long getLastStepMonotonicMs() {
         return lastStepMonotonicMs;
     }

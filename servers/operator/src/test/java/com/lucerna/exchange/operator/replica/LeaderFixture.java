@@ -144,7 +144,7 @@ public final class LeaderFixture implements AutoCloseable {
         appender = new LogAppender(spec, raft, replica, metrics);
         coordinator =
                 new HandoffCoordinator(spec.settings(), raft, replica, appender, standbys, registry, snapshots, clock);
-        logClock.recordPeerTime(1, getTimeMs(), 0, 0);
+        recordPeerClock();
         long logBudgetBytes = logFreeBytes;
         sequencer = new Sequencer(
                 spec.settings(),
@@ -318,6 +318,10 @@ public final class LeaderFixture implements AutoCloseable {
         byte[] hash = new byte[OutputChain.HASH_BYTES];
         replica.getHasher().getHistory().copyHash(index, hash);
         return hash;
+    }
+
+    public void recordPeerClock() {
+        logClock.recordPeerSample(1, /* isLeader= */ false, new LogClock.Sample(getTimeMs(), 0, 0), 0);
     }
 
     public long getTimeMs() {

@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -59,14 +58,13 @@ class LogClockRestartTest {
         LogClock restarted = startOperator(1);
         exchangeStatuses(STATUS_INTERVAL_MS);
 
-        assertThat(restarted.isStartCompared()).isFalse();
+        assertThat(restarted.getClusterTimeMs()).isEqualTo(getTrueTimeMs());
         assertThat(leader.advanceLogTimeMs(getTrueTimeMs() - 3_000)).isEqualTo(getTrueTimeMs());
         assertThat(leader.getLatestOffsetMs()).isEqualTo(700);
         assertThat(leader.getClusterTimeMs()).isEqualTo(getTrueTimeMs());
     }
 
     @Test
-    @ExpectedFailure(bug = "fifth-time-03", message = "the median's error")
     void slowRestartWithAClockBeyondAFastOneMovesNoMedian() {
         startClusterWithOneWrongClock(500_000);
         clocks.remove(2);
@@ -104,14 +102,8 @@ class LogClockRestartTest {
 
     private void sendStatus(int senderId, LogClock sender) {
         clocks.forEach((receiverId, receiver) -> {
-            if (receiverId == senderId) {
-                return;
-            }
-            receiver.recordMajorityTime(senderId, sender.getMajorityTimeMs(), 0);
-            if (sender.isStartCompared()) {
-                receiver.recordPeerTime(senderId, sender.getConfirmedTimeMs(), sender.getStepMs(), 0);
-            } else {
-                receiver.recordStartingPeerTime(senderId, sender.getConfirmedTimeMs(), sender.getStepMs(), 0);
+            if (receiverId != senderId) {
+                receiver.recordPeerSample(senderId, /* isLeader= */ false, sender.readSample(), 0);
             }
         });
     }

@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,9 +36,9 @@ class LogClockTest {
             String scenario, long ownError, long firstPeerError, @Nullable Long secondPeerError, long expectedError) {
         ownErrorMs = ownError;
         clock = startClock();
-        clock.recordPeerTime(1, TRUE_TIME_MS + firstPeerError, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + firstPeerError, 0, 0);
         if (secondPeerError != null) {
-            clock.recordPeerTime(2, TRUE_TIME_MS + secondPeerError, 0, 0);
+            recordPeerTime(clock, 2, TRUE_TIME_MS + secondPeerError, 0, 0);
         }
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 10)).isEqualTo(TRUE_TIME_MS + expectedError);
         assertOffsets(0, 0);
@@ -50,7 +49,7 @@ class LogClockTest {
     void boundsTheTimeByTwoClocksThatDisagreeAfterAnOutage(long ownError, long peerError) {
         ownErrorMs = ownError;
         clock = startClock();
-        clock.recordPeerTime(1, TRUE_TIME_MS + peerError, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + peerError, 0, 0);
         long timeMs = TRUE_TIME_MS - 30_000;
 
         for (; elapsedMs < 3_000; elapsedMs += 100) {
@@ -58,7 +57,7 @@ class LogClockTest {
             assertThat(TRUE_TIME_MS + elapsedMs)
                     .isBetween(timeMs + clock.getEarliestOffsetMs(), timeMs + clock.getLatestOffsetMs());
         }
-        clock.recordPeerTime(2, TRUE_TIME_MS + elapsedMs, 0, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + elapsedMs, 0, 0);
 
         assertThat(clock.advanceLogTimeMs(timeMs)).isEqualTo(TRUE_TIME_MS + elapsedMs);
         assertOffsets(0, 0);
@@ -68,7 +67,7 @@ class LogClockTest {
     @CsvSource({"2, 0", "3, 0", "4, 3600000"})
     void oneClockThatIsAheadSetsNoBoundUnderEarlierRules(int rulesVersion, long expectedOffsetMs) {
         clock.setRulesVersion(rulesVersion);
-        clock.recordPeerTime(1, TRUE_TIME_MS + 3_600_000, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + 3_600_000, 0, 0);
 
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 30_000)).isEqualTo(TRUE_TIME_MS);
         assertOffsets(0, expectedOffsetMs);
@@ -81,24 +80,27 @@ class LogClockTest {
         clock = startClock();
         for (int peerId = 1; peerId <= 2; peerId++) {
             boolean isWrong = peerId == wrongPeerId;
-            clock.recordPeerTime(
-                    peerId, TRUE_TIME_MS + (isWrong ? 2 * ownErrorMs : 0), isWrong ? wrongPeerStepMs : ownErrorMs, 0);
+            recordPeerTime(
+                    clock,
+                    peerId,
+                    TRUE_TIME_MS + (isWrong ? 2 * ownErrorMs : 0),
+                    isWrong ? wrongPeerStepMs : ownErrorMs,
+                    0);
         }
 
-        assertThat(clock.getConfirmedTimeMs()).as("the confirmed time").isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.getClusterTimeMs()).as("the confirmed time").isEqualTo(TRUE_TIME_MS);
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
         assertOffsets(0, ownErrorMs);
     }
 
     @Test
-    @ExpectedFailure(bug = "lead-restart-between-two-clocks", message = "the confirmed time")
     void startDuringAStepConfirmsNothingBesideAClockThatIsAheadByTheStep() {
         ownErrorMs = 3_600_000;
         clock = startClock();
-        clock.recordPeerTime(1, TRUE_TIME_MS, ownErrorMs, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS + ownErrorMs, ownErrorMs, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS, ownErrorMs, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + ownErrorMs, ownErrorMs, 0);
 
-        assertThat(clock.getConfirmedTimeMs()).as("the confirmed time").isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.getClusterTimeMs()).as("the confirmed time").isEqualTo(TRUE_TIME_MS);
     }
 
     @ParameterizedTest(name = "{0}")
@@ -109,31 +111,31 @@ class LogClockTest {
             """)
     void startWithACorrectClockAdoptsNoSlowClock(
             String scenario, long slowPeerStepMs, long otherPeerOffsetMs, long maxAgeMs) {
-        clock.recordPeerTime(1, TRUE_TIME_MS - 3_600_000, slowPeerStepMs, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS + otherPeerOffsetMs, 0, maxAgeMs);
+        recordPeerTime(clock, 1, TRUE_TIME_MS - 3_600_000, slowPeerStepMs, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + otherPeerOffsetMs, 0, maxAgeMs);
 
-        assertThat(clock.isStartCompared()).isTrue();
-        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.readSample().confirmedTimeMs()).isPositive();
+        assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS);
     }
 
     @Test
     void startIgnoresAStoppedPeerWhoseConfirmedTimeWasOutvoted() {
         clock = new LogClock(0, 5, () -> TRUE_TIME_MS + elapsedMs + DAY_MS, () -> elapsedMs * 1_000_000);
-        clock.recordPeerTime(1, TRUE_TIME_MS - DAY_MS, 2 * DAY_MS, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS - DAY_MS, 2 * DAY_MS, 0);
         elapsedMs = 11_000;
         for (int peerId = 2; peerId < 5; peerId++) {
-            clock.recordPeerTime(peerId, TRUE_TIME_MS + elapsedMs, DAY_MS - 10, 0);
+            recordPeerTime(clock, peerId, TRUE_TIME_MS + elapsedMs, DAY_MS - 10, 0);
         }
 
-        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
     }
 
     @Test
     void startWithAFastClockDuringTheCorrectionOfASlowPeerKeepsTheTrueTimeAsUpperBound() {
         ownErrorMs = 2_000;
         clock = startClock();
-        clock.recordPeerTime(1, TRUE_TIME_MS - 3_600_000, 3_600_000, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS - 3_600_000, 3_600_000, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS, 0, 0);
 
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
         assertThat(clock.getLatestOffsetMs()).isZero();
@@ -141,8 +143,8 @@ class LogClockTest {
 
     @Test
     void ignoresAJumpOfTheOwnClockBetweenSamples() {
-        clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS, 0, 0);
         elapsedMs = 30;
         ownErrorMs = 86_400_000;
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 30);
@@ -173,14 +175,14 @@ class LogClockTest {
         ownErrorMs = 54_000;
         clock.advanceLogTimeMs(TRUE_TIME_MS);
         assertThat(clock.hasCurrentMajority()).isFalse();
-        clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS, 0, 0);
         elapsedMs = 75;
         clock.advanceLogTimeMs(TRUE_TIME_MS);
         assertThat(clock.hasCurrentMajority())
                 .as("after a status that was in flight")
                 .isFalse();
 
-        clock.recordPeerTime(1, TRUE_TIME_MS + 75, 54_000, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + 75, 54_000, 0);
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 75);
         assertThat(clock.hasCurrentMajority()).isTrue();
         assertOffsets(0, 54_000);
@@ -238,8 +240,8 @@ class LogClockTest {
         clock = startClock();
         receiveDelayedTimes(0);
         elapsedMs = 6_000;
-        clock.recordPeerTime(1, TRUE_TIME_MS + 50, 0, elapsedMs);
-        clock.recordPeerTime(2, TRUE_TIME_MS + 50, 0, elapsedMs);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + 50, 0, elapsedMs);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + 50, 0, elapsedMs);
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS) - TRUE_TIME_MS).isBetween(5_990L, 6_000L);
         assertOffsets(0, 0);
     }
@@ -250,24 +252,24 @@ class LogClockTest {
         ownErrorMs = 54_000;
         clock.advanceLogTimeMs(TRUE_TIME_MS);
         elapsedMs = 400;
-        clock.recordPeerTime(1, TRUE_TIME_MS, 0, elapsedMs);
+        recordPeerTime(clock, 1, TRUE_TIME_MS, 0, elapsedMs);
         clock.advanceLogTimeMs(TRUE_TIME_MS);
         assertThat(clock.hasCurrentMajority()).isFalse();
     }
 
     @Test
     void wrongClockOfAStoppedOperatorDoesNotJoinALaterWrongClock() {
-        clock.recordPeerTime(2, TRUE_TIME_MS + 3_600_000, 0, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + 3_600_000, 0, 0);
         runWithOnePeer(/* peerErrorMs= */ 0, 11_000);
         runWithOnePeer(/* peerErrorMs= */ 3_600_000, 1_000);
     }
 
     @Test
     void rightClockOfAStoppedOperatorStillOutvotesAWrongClock() {
-        clock.recordPeerTime(2, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS, 0, 0);
         runWithOnePeer(/* peerErrorMs= */ 0, 60_000);
         elapsedMs += 30_000;
-        clock.recordPeerTime(1, TRUE_TIME_MS + elapsedMs - 20_000, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + elapsedMs - 20_000, 0, 0);
 
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + 60_000)).isEqualTo(TRUE_TIME_MS + elapsedMs);
         assertOffsets(0, 0);
@@ -278,14 +280,14 @@ class LogClockTest {
     void operatorThatStartsDuringAStepConfirmsItOnlyAfterItHasLasted(long stepMs) {
         ownErrorMs = stepMs;
         clock = startClock();
-        clock.recordPeerTime(1, TRUE_TIME_MS, stepMs, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS, stepMs, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS, stepMs, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS, stepMs, 0);
 
         elapsedMs = 35_999;
-        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
-        assertThat(clock.getStepMs()).isEqualTo(stepMs);
+        assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        assertThat(clock.getSteppedClusterTimeMs() - clock.getClusterTimeMs()).isEqualTo(stepMs);
         elapsedMs++;
-        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs + stepMs);
+        assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs + stepMs);
     }
 
     @ParameterizedTest(name = "ownError={0} firstPeersError={1}")
@@ -294,9 +296,9 @@ class LogClockTest {
         ownErrorMs = ownError;
         clock = new LogClock(0, 5, () -> TRUE_TIME_MS + ownErrorMs, () -> 0);
         for (int peerId = 1; peerId < 5; peerId++) {
-            clock.recordPeerTime(peerId, TRUE_TIME_MS + (peerId <= 2 ? firstPeersError : ownError), 0, 0);
+            recordPeerTime(clock, peerId, TRUE_TIME_MS + (peerId <= 2 ? firstPeersError : ownError), 0, 0);
         }
-        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + ownError);
+        assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS + ownError);
     }
 
     @ParameterizedTest
@@ -313,9 +315,9 @@ class LogClockTest {
     private static void assertStartDuringAStepConfirmsNothing(int operatorCount, int peerCount) {
         var starting = new LogClock(0, operatorCount, () -> TRUE_TIME_MS + 36_000_000, () -> 0);
         for (int peerId = 1; peerId <= peerCount; peerId++) {
-            starting.recordPeerTime(peerId, TRUE_TIME_MS - 2_000L * (peerId - 1), 36_000_000, 0);
+            recordPeerTime(starting, peerId, TRUE_TIME_MS - 2_000L * (peerId - 1), 36_000_000, 0);
         }
-        assertThat(starting.getConfirmedTimeMs())
+        assertThat(starting.getClusterTimeMs())
                 .as("the confirmed time after a start during a step")
                 .isBetween(TRUE_TIME_MS - 2_000L * peerCount, TRUE_TIME_MS);
     }
@@ -327,21 +329,21 @@ class LogClockTest {
         clock = startClock();
         for (int peerId = 1; peerId <= 2; peerId++) {
             boolean isWrong = peerId == wrongPeerId;
-            clock.recordPeerTime(
-                    peerId, TRUE_TIME_MS + (isWrong ? 3_600_000 : 0), isWrong ? wrongPeerStepMs : ownErrorMs, 0);
+            recordPeerTime(
+                    clock, peerId, TRUE_TIME_MS + (isWrong ? 3_600_000 : 0), isWrong ? wrongPeerStepMs : ownErrorMs, 0);
         }
-        assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS);
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
         assertOffsets(0, ownErrorMs);
     }
 
     @Test
     void firstStatusOfAPeerThatStartedDuringAStepDoesNotMoveTheMedian() {
-        clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS + 3_600_000, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + 3_600_000, 0, 0);
         ownErrorMs = 36_000_000;
 
-        clock.recordStartingPeerTime(1, TRUE_TIME_MS + ownErrorMs, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + ownErrorMs, 0, 0);
 
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
         assertOffsets(0, ownErrorMs);
@@ -351,11 +353,11 @@ class LogClockTest {
     void operatorsThatStartTogetherOutvoteAWrongClock() {
         ownErrorMs = 3_600_000;
         clock = startClock();
-        clock.recordStartingPeerTime(1, TRUE_TIME_MS, 0, 0);
-        assertThat(clock.isStartCompared()).isFalse();
-        clock.recordStartingPeerTime(2, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS, 0, 0);
+        assertThat(clock.readSample().confirmedTimeMs()).isZero();
+        recordPeerTime(clock, 2, TRUE_TIME_MS, 0, 0);
 
-        assertThat(clock.isStartCompared()).isTrue();
+        assertThat(clock.readSample().confirmedTimeMs()).isPositive();
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 30_000)).isEqualTo(TRUE_TIME_MS);
     }
 
@@ -363,11 +365,14 @@ class LogClockTest {
     @ParameterizedTest
     @CsvSource({"1000, 999", "999, 1000", "-1000, -999", "-999, -1000", "900, 899"})
     void stepOfOneSecondIsUnconfirmedHoweverItIsRounded(long firstStepMs, long secondStepMs) {
+        exchangeTimes(TRUE_TIME_MS);
         for (long stepMs : new long[] {firstStepMs, secondStepMs, 0}) {
             ownErrorMs = stepMs;
             elapsedMs += 100;
-            assertThat(clock.getConfirmedTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
-            assertThat(clock.getStepMs()).isEqualTo(stepMs);
+            exchangeTimes(TRUE_TIME_MS);
+            assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
+            assertThat(clock.getSteppedClusterTimeMs() - clock.getClusterTimeMs())
+                    .isEqualTo(stepMs);
         }
     }
 
@@ -384,7 +389,7 @@ class LogClockTest {
     /** Asserts that log time is the true time throughout. */
     private void runWithOnePeer(long peerErrorMs, long durationMs) {
         for (long endMs = elapsedMs + durationMs; elapsedMs < endMs; elapsedMs += 100) {
-            clock.recordPeerTime(1, TRUE_TIME_MS + elapsedMs + peerErrorMs, 0, 0);
+            recordPeerTime(clock, 1, TRUE_TIME_MS + elapsedMs + peerErrorMs, 0, 0);
             assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + elapsedMs - 100)).isEqualTo(TRUE_TIME_MS + elapsedMs);
             assertOffsets(0, 0);
         }
@@ -392,15 +397,22 @@ class LogClockTest {
 
     /** Delivers the right time from both peers, over links with {@code delayMs} in each direction. */
     private void receiveDelayedTimes(long delayMs) {
-        clock.recordPeerTime(1, TRUE_TIME_MS + elapsedMs - delayMs, 0, 2 * delayMs + 50);
-        clock.recordPeerTime(2, TRUE_TIME_MS + elapsedMs - delayMs, 0, 2 * delayMs + 50);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + elapsedMs - delayMs, 0, 2 * delayMs + 50);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + elapsedMs - delayMs, 0, 2 * delayMs + 50);
     }
 
     /** Gives both peers this operator's clock, and returns the log time. */
     private long exchangeTimes(long previousTimeMs) {
-        clock.recordPeerTime(1, clock.getConfirmedTimeMs(), clock.getStepMs(), 0);
-        clock.recordPeerTime(2, clock.getConfirmedTimeMs(), clock.getStepMs(), 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS + elapsedMs, ownErrorMs, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS + elapsedMs, ownErrorMs, 0);
         return clock.advanceLogTimeMs(previousTimeMs);
+    }
+
+    /** A peer with a step has been running, and reports the confirmed time. Any other peer is starting. */
+    private static void recordPeerTime(LogClock receiver, int peerId, long timeMs, long stepMs, long maxAgeMs) {
+        long confirmedTimeMs = stepMs == 0 ? 0 : TRUE_TIME_MS + receiver.getMonotonicMs();
+        receiver.recordPeerSample(
+                peerId, /* isLeader= */ false, new LogClock.Sample(timeMs + stepMs, confirmedTimeMs, 0), maxAgeMs);
     }
 
     private void assertOffsets(long expectedEarliestMs, long expectedLatestMs) {

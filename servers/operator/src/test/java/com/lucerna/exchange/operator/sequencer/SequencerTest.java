@@ -9,6 +9,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
+    private static final int STEADY_TIME_INPUT_BYTES = 14;
+
     @AutoClose
     private final LeaderFixture leader = new LeaderFixture();
 
@@ -19,7 +21,7 @@ class SequencerTest {
         offerInputs(leader.term, 3);
         leader.runDutyCycle();
 
-        assertThat(leader.getLastEntry().getPayloadLength()).isEqualTo(103);
+        assertThat(leader.getLastEntry().getPayloadLength()).isEqualTo(STEADY_TIME_INPUT_BYTES + 103);
     }
 
     @Test
@@ -32,7 +34,7 @@ class SequencerTest {
 
         leader.verifyLog();
         leader.runDutyCycle();
-        assertThat(leader.getLastEntry().getPayloadLength()).isEqualTo(100 - 64);
+        assertThat(leader.getLastEntry().getPayloadLength()).isEqualTo(STEADY_TIME_INPUT_BYTES + 100 - 64);
     }
 
     @Test

@@ -162,7 +162,7 @@ class ShardLossTest {
     private void runChecks(OperatorRole role, long durationMs, boolean isShardHeard, boolean isVerifying) {
         var status = new ServingStatus(1, fixture.term, role, Admission.ALL, false, 0);
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
-            fixture.logClock.recordPeerTime(1, fixture.getTimeMs(), 0, 0);
+            fixture.recordPeerClock();
             fixture.port.getShards()[0].isHeard = isShardHeard;
             fixture.port.publishStatus(status, 0, fixture.nowNs);
             long lastIndex = fixture.getLastIndex();

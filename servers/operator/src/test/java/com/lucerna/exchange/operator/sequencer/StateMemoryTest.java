@@ -98,7 +98,7 @@ class StateMemoryTest {
         }
         fixture.sequencer.offerInputs(fixture.term, inputs.getBuffer(), 0, inputs.getLength());
         for (int batchCount = 0; batchCount < 2; batchCount++) {
-            fixture.logClock.recordPeerTime(1, fixture.getTimeMs(), 0, 0);
+            fixture.recordPeerClock();
             fixture.advanceTimeMs(500);
             fixture.verifyLog();
         }

@@ -11,9 +11,10 @@ class StepFilterTest {
     void confirmsASmallerStepSooner(long stepMs, long confirmationMs) {
         var filter = new StepFilter(0, 0);
 
-        assertThat(filter.filterTime(stepMs, 0)).isZero();
-        assertThat(filter.filterTime(stepMs + confirmationMs - 1, confirmationMs - 1))
+        assertThat(filter.filterTime(stepMs, 0, 0)).isZero();
+        assertThat(filter.filterTime(stepMs + confirmationMs - 1, confirmationMs - 1, confirmationMs - 1))
                 .isEqualTo(confirmationMs - 1);
-        assertThat(filter.filterTime(stepMs + confirmationMs, confirmationMs)).isEqualTo(stepMs + confirmationMs);
+        assertThat(filter.filterTime(stepMs + confirmationMs, confirmationMs, confirmationMs))
+                .isEqualTo(stepMs + confirmationMs);
     }
 }

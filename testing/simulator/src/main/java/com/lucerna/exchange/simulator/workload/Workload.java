@@ -268,12 +268,16 @@ public final class Workload {
 
     /** Sends one request that changes nothing, and returns the code of its result. */
     public ResultCode sendProbe() {
-        List<ResultCode> codes = new ArrayList<>();
-        traders.getFirst()
-                .client
-                .submit(new Commands().setDeadManSwitch(0, 0), List.of(result -> codes.add(result.code())));
+        List<ResultCode> codes = submitCommand(new Commands().setDeadManSwitch(0, 0));
         waitUntil("the result of a probe", () -> !codes.isEmpty());
         return codes.getFirst();
+    }
+
+    /** Sends one command for the trader of {@link #placeRestingOrders}, and returns a list that receives its result's code. */
+    public List<ResultCode> submitCommand(Commands command) {
+        List<ResultCode> codes = new ArrayList<>();
+        traders.getFirst().client.submit(command, List.of(result -> codes.add(result.code())));
+        return codes;
     }
 
     /** Cancels an order of {@link #placeRestingOrders}, and runs {@code action} at the instant of the acknowledgment. */

@@ -110,11 +110,7 @@ class CancelOnDisconnectTest {
         assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::stallDisk, 3_000));
     }
 
-    /** To the operators this looks like a suspension of their machines, during which the client was away. */
     @Test
-    @ExpectedFailure(
-            bug = "lead-clock-step-cancels-absent-session",
-            message = "the taker's fills against the maker's bid")
     void ordersStayIfTheClocksStepForwardDuringABriefAbsence() {
         assertFillCount(1, simulation -> {
             detachMaker(simulation).close();

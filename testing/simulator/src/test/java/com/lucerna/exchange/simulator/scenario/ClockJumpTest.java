@@ -10,6 +10,7 @@ import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.scenario.Upgrade.Step;
 import com.lucerna.exchange.simulator.scenario.Upgrades.HandoffFault;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,9 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockJumpTest {
     /** Log time cannot go back, so it stays an hour ahead of all clocks and of the busy clients' estimates. */
-    @Test
-    void ordersAndCheckpointsContinueAfterAllClocksJumpForwardAndBack() {
-        assertPasses(3, 500, simulation -> {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ordersAndCheckpointsContinueAfterAllClocksJumpForwardAndBack(boolean hasCurrentRules) {
+        assertPassesUnderRules(hasCurrentRules, 500, simulation -> {
             simulation.workload.setTrading(true);
             List<Host> hosts = simulation.getActiveCluster().listHosts();
             hosts.forEach(host -> host.setClockOffsetMs(3_600_000));
@@ -40,9 +42,10 @@ class ClockJumpTest {
         });
     }
 
-    @Test
-    void ordersContinueWhileLogTimeFollowsALastingForwardStep() {
-        assertPasses(3, 15_000, simulation -> {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ordersContinueWhileLogTimeFollowsALastingForwardStep(boolean hasCurrentRules) {
+        assertPassesUnderRules(hasCurrentRules, 15_000, simulation -> {
             simulation.listServerHosts().forEach(host -> host.setClockOffsetMs(86_400_000));
             assertThat(simulation.workload.placeRestingOrders(3)).hasSize(3);
             simulation.runForMs(598_000);
@@ -125,6 +128,15 @@ class ClockJumpTest {
             assertThat(getLogLeadMs(simulation)).isBetween(0L, 300L);
             assertThat(simulation.workload.getRefusedCount()).isZero();
         });
+    }
+
+    private static void assertPassesUnderRules(
+            boolean hasCurrentRules, long epochLengthMs, Consumer<Simulation> script) {
+        if (hasCurrentRules) {
+            Scripts.assertPassesUntraced(Scripts.createShape(epochLengthMs, 16 << 20), script);
+        } else {
+            assertPasses(3, epochLengthMs, script);
+        }
     }
 
     /** Steps the clocks of the leader and of further operators by 54 s, and sends a request at that instant. */

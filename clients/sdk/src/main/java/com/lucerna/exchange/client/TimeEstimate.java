@@ -4,7 +4,7 @@ package com.lucerna.exchange.client;
  * The offset of the exchange's clock from the monotonic clock of a session's thread. A sample that is read late is too low by
  * its delay, and requests would then expire early; but the exchange's clock can also step back.
  */
-final class LogTimeEstimate {
+final class TimeEstimate {
     /** Two consecutive samples that differ by no more than this confirm each other. */
     private static final int MAX_JITTER_MS = 250;
 
@@ -15,13 +15,12 @@ final class LogTimeEstimate {
     /** The highest offset since the last confirmed one. */
     private long peakOffsetMs;
 
-    LogTimeEstimate(SessionGroup group) {
+    TimeEstimate(SessionGroup group) {
         this.group = group;
     }
 
-    /** Reads the clock, because a submit may be the thread's first action after a pause. */
-    long getTimeMs() {
-        return group.readClockMs() + offsetMs;
+    long getTimeMs(long monotonicMs) {
+        return monotonicMs + offsetMs;
     }
 
     /** Takes a gateway's time. The offset stays if the frame's wait for this thread explains the difference. */

@@ -1,0 +1,163 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.simulator.cluster.GatewayServer;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.PlantedBug;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Measures durations against the simulator's true time. */
+class SteadyTimeTest {
+    private static final long TIMEOUT_MS = 20_000;
+    private static final long MAX_ERROR_MS = 25;
+    private static final long[] CLOCK_ERRORS_MS = {0, 300, 700, 950, 3_000, 60_000, 72_000_000, 79_200_000};
+
+    static IntStream listSeeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seedCount", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void stepsOfAnyWallClocksWithLeaderChangesAndRestartsMoveNoTimer(int seed) {
+        var random = new SplittableRandom(seed);
+        assertTimerFiresOnTime(seed, RulesVersion.CURRENT, simulation -> {
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            for (long endMs = getNowMs(simulation) + TIMEOUT_MS - 8_000; getNowMs(simulation) < endMs; ) {
+                long commonErrorMs = drawClockErrorMs(random);
+                for (OperatorServer operator : operators) {
+                    if (random.nextInt(4) > 0) {
+                        operator.getHost()
+                                .setClockOffsetMs(random.nextBoolean() ? commonErrorMs : drawClockErrorMs(random));
+                    }
+                }
+                if (random.nextInt(3) == 0) {
+                    OperatorServer target = random.nextBoolean()
+                            ? Scripts.getLeader(simulation)
+                            : operators.get(random.nextInt(operators.size()));
+                    Runnable repair = random.nextBoolean() ? target.kill() : target.pause();
+                    simulation.runForMs(random.nextLong(600));
+                    repair.run();
+                    simulation.waitUntilHealthy();
+                }
+                // The longer wait confirms a step.
+                simulation.runForMs(random.nextInt(8) == 0 ? 5_500 : random.nextLong(500));
+            }
+        });
+    }
+
+    @ParameterizedTest(name = "rulesVersion={0} greenErrorMs={1}")
+    @CsvSource({"2, 800", "3, 800", "4, 800", "4, -800", "5, 800", "5, -800"})
+    void timerKeepsItsRemainingTimeThroughAHandoff(int rulesVersion, long greenErrorMs) {
+        assertTimerFiresOnTime(1, rulesVersion, simulation -> {
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.green.listHosts().forEach(host -> host.setClockOffsetMs(greenErrorMs));
+            upgrade.startGreen();
+            upgrade.announce();
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    @ParameterizedTest(name = "rulesVersion={0} undoneStepMs={1}")
+    @CsvSource({"2, 0", "3, 0", "4, 0", "5, 0", "5, 3600000", "5, -3600000"})
+    void restartOfAllOperatorsCountsTheOutage(int rulesVersion, long undoneStepMs) {
+        assertTimerFiresOnTime(1, rulesVersion, simulation -> {
+            setClockErrors(simulation, undoneStepMs);
+            simulation.runForMs(1_000);
+            restartAllOperators(simulation, 0);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {86_400_000, -86_400_000})
+    void restartOfAllOperatorsWithSteppedClocksCountsAsALongOutage(long errorMs) {
+        runScript(1, RulesVersion.CURRENT, simulation -> {
+            long orderId = placeGuardedBid(simulation);
+            restartAllOperators(simulation, errorMs);
+
+            assertThat(simulation.workload.readBidIds()).doesNotContain(orderId);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 3_600_000})
+    void requestThatWaitsInAGatewayWhileAStepIsUndoneExpiresAfterItsLifetime(long stepMs) {
+        runScript(1, RulesVersion.CURRENT, simulation -> {
+            simulation.workload.setAnswerLimitMs(FaultSchedules.ANSWER_LIMIT_MS);
+            setClockErrors(simulation, stepMs);
+            simulation.runForMs(1_000);
+            Runnable resume = FaultInjector.combineActions(
+                    simulation.gateways.stream().map(GatewayServer::pause).toList());
+            List<ResultCode> codes = simulation.workload.submitCommand(new Commands().setDeadManSwitch(0, 0));
+            setClockErrors(simulation, 0);
+            simulation.runForMs(5_100);
+            resume.run();
+            simulation.waitUntil("the result", () -> !codes.isEmpty());
+
+            assertThat(codes).containsExactly(ResultCode.EXPIRED);
+            assertThat(simulation.workload.sendProbe()).isEqualTo(ResultCode.OK);
+        });
+    }
+
+    private static void assertTimerFiresOnTime(int seed, int rulesVersion, Consumer<Simulation> faults) {
+        runScript(seed, rulesVersion, simulation -> {
+            long orderId = placeGuardedBid(simulation);
+            long deadlineMs = getNowMs(simulation) + TIMEOUT_MS;
+            faults.accept(simulation);
+            assertThat(getNowMs(simulation)).as("the end of the faults").isLessThan(deadlineMs - MAX_ERROR_MS);
+
+            simulation.runForMs(deadlineMs - MAX_ERROR_MS - getNowMs(simulation));
+            assertThat(simulation.workload.readBidIds())
+                    .as("the bids before the deadline")
+                    .contains(orderId);
+            simulation.runForMs(deadlineMs + MAX_ERROR_MS - getNowMs(simulation));
+            assertThat(simulation.workload.readBidIds())
+                    .as("the bids after the deadline")
+                    .doesNotContain(orderId);
+        });
+    }
+
+    private static void runScript(int seed, int rulesVersion, Consumer<Simulation> script) {
+        RunResult result = Simulation.runScript(
+                seed, Scripts.createShape(1_000, 16 << 20), rulesVersion, PlantedBug.NONE, null, script);
+        assertThat(result.violations()).isEmpty();
+    }
+
+    private static long placeGuardedBid(Simulation simulation) {
+        long orderId = simulation.workload.placeRestingOrders(1).getFirst();
+        List<ResultCode> codes = simulation.workload.submitCommand(new Commands().setDeadManSwitch(0, TIMEOUT_MS));
+        simulation.waitUntil("the arming", () -> codes.contains(ResultCode.OK));
+        return orderId;
+    }
+
+    private static void restartAllOperators(Simulation simulation, long clockErrorMs) {
+        Runnable restart = Scripts.injectOnAll(simulation, OperatorServer::kill);
+        setClockErrors(simulation, clockErrorMs);
+        simulation.runForMs(6_000);
+        restart.run();
+        simulation.waitUntilHealthy();
+    }
+
+    private static void setClockErrors(Simulation simulation, long errorMs) {
+        simulation.getActiveCluster().listHosts().forEach(host -> host.setClockOffsetMs(errorMs));
+    }
+
+    private static long drawClockErrorMs(SplittableRandom random) {
+        return CLOCK_ERRORS_MS[random.nextInt(CLOCK_ERRORS_MS.length)] * (random.nextBoolean() ? 1 : -1);
+    }
+
+    private static long getNowMs(Simulation simulation) {
+        return simulation.environment.scheduler().getNowMs();
+    }
+}
