@@ -137,7 +137,7 @@ final class TradingEngine implements Engine {
 
     @Override
     public long getRestingOrderCount() {
-        return state.markets.countRestingOrders();
+        return state.openOrders.getRestingCount();
     }
 
     @Override

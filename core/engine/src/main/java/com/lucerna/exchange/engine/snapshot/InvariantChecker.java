@@ -54,7 +54,7 @@ public final class InvariantChecker {
         }
         checkEqual("positionRecordCount", 0, accounts.positions.getRecordCount(), positionRecordCount);
         checkEqual("openOrderCount", 0, state.openOrders.getOpenCount(), openOrderCount);
-        checkEqual("restingOrderCount", 0, state.markets.countRestingOrders(), restingOrderCount);
+        checkEqual("restingOrderCount", 0, state.openOrders.getRestingCount(), restingOrderCount);
         StateAudit audit = auditor.createAudit();
         if (!audit.isPassed()) {
             throw new IllegalStateException("the audit failed: violations=" + audit.violations());
@@ -67,6 +67,14 @@ public final class InvariantChecker {
         if (state.markets.areAllLive(state.getSteadyMs()) && !market.isLive(state.getSteadyMs())) {
             checkEqual("nonLiveOpenInterestLots", market.id, MarketRecord.OPEN_INTEREST_LOTS.get(market.record), 0);
         }
+        checkTrue(
+                "isListedAsChanged",
+                market.id,
+                !market.hasScanState() || state.markets.changedMarkets.containsMarket(market));
+        checkTrue(
+                "isTriggerCandidate",
+                market.id,
+                !market.hasReachedTrigger() || state.markets.triggerCandidates.containsMarket(market));
         checkBook(market, Sides.BUY);
         checkBook(market, Sides.SELL);
     }

@@ -28,6 +28,7 @@ public final class Market {
     private final BookSide asks;
     private final SortedIndex risingTriggers;
     private final SortedIndex fallingTriggers;
+    private final MarketSet triggerCandidates;
     private final BinomialHeap longQueue;
     private final BinomialHeap shortQueue;
     private final long[] tierMinNotionals = new long[EngineLimits.MAX_TIERS];
@@ -42,7 +43,15 @@ public final class Market {
     private int minMarkTicks;
     private int maxMarkTicks;
 
-    Market(Table table, long record, BookSide bids, BookSide asks, Table treeNodes, Table queueNodes) {
+    Market(
+            Table table,
+            long record,
+            BookSide bids,
+            BookSide asks,
+            Table treeNodes,
+            Table queueNodes,
+            MarketSet triggerCandidates) {
+        this.triggerCandidates = triggerCandidates;
         this.table = table;
         this.record = record;
         this.bids = bids;
@@ -67,6 +76,30 @@ public final class Market {
     /** Returns the untriggered orders of one kind that are not deferred. The key is (trigger price times the kind's sign, order id). */
     public SortedIndex getTriggers(int triggerKind) {
         return getTriggerSign(triggerKind) > 0 ? risingTriggers : fallingTriggers;
+    }
+
+    /** Returns whether the mark has reached the price of an order in a trigger index. */
+    public boolean hasReachedTrigger() {
+        return (!risingTriggers.isEmpty() && risingTriggers.getFirstMajor() <= getMarkTicks())
+                || (!fallingTriggers.isEmpty() && fallingTriggers.getFirstMajor() <= -getMarkTicks());
+    }
+
+    /** Must follow each move of the mark, and each addition to a trigger index. */
+    void checkTriggers() {
+        if (hasReachedTrigger()) {
+            triggerCandidates.addMarket(this);
+        }
+    }
+
+    /** Returns whether the start or the end of a scanning phase can read or reset anything here. */
+    public boolean hasScanState() {
+        return (MarketRecord.DRIFT.get(record)
+                        | MarketRecord.SCAN_DRIFT.get(record)
+                        | MarketRecord.UNSETTLED_FUNDING.get(record)
+                        | MarketRecord.SCAN_FUNDING.get(record)
+                        | MarketRecord.PREVIOUS_MARGIN_PPM.get(record)
+                        | MarketRecord.REQUESTED_QUEUES.get(record))
+                != 0;
     }
 
     /** Returns +1 for a trigger at or above its price, and -1 for one at or below. */

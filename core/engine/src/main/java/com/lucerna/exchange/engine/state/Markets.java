@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class Markets {
 
     public final Table table;
+    /** Includes every market that {@link Market#hasScanState has scan state}. */
+    public final MarketSet changedMarkets;
+    /** Includes every market that {@link Market#hasReachedTrigger has a reached trigger}. */
+    public final MarketSet triggerCandidates;
 
     private final Table orders;
     private final long ordersAddress;
@@ -46,6 +50,8 @@ public final class Markets {
         levelPages = new LevelPages(store, orders);
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
         marketByLiveTime = new SortedIndex(treeNodes);
+        changedMarkets = new MarketSet(store, "changed markets", this::getMarket);
+        triggerCandidates = new MarketSet(store, "trigger candidates", this::getMarket);
     }
 
     public @Nullable Market findMarket(int marketId) {
@@ -66,6 +72,16 @@ public final class Markets {
         return listedMarkets;
     }
 
+    /** Returns the markets whose mark has reached a trigger price, by id. The caller must not modify the array. */
+    public Market[] listTriggeredMarkets() {
+        triggerCandidates.retainMarkets(Market::hasReachedTrigger);
+        return triggerCandidates.listMarkets();
+    }
+
+    public void pruneChangedMarkets() {
+        changedMarkets.retainMarkets(Market::hasScanState);
+    }
+
     public int getMaxMarketId() {
         return listedMarkets.length == 0 ? 0 : listedMarkets[listedMarkets.length - 1].id;
     }
@@ -83,7 +99,7 @@ public final class Markets {
         int marketId = MarketRecord.MARKET_ID.get(record);
         BookSide bids = new BookSide(marketId, Sides.BUY, levelPages, orders, treeNodes);
         BookSide asks = new BookSide(marketId, Sides.SELL, levelPages, orders, treeNodes);
-        Market market = new Market(table, record, bids, asks, treeNodes, queueNodes);
+        Market market = new Market(table, record, bids, asks, treeNodes, queueNodes, triggerCandidates);
         marketById[marketId] = market;
         singletonById[marketId] = new Market[] {market};
         listedMarkets = Arrays.stream(marketById).filter(Objects::nonNull).toArray(Market[]::new);
@@ -96,6 +112,7 @@ public final class Markets {
         listSettlingMarkets();
         indexLiveTime(market);
         offCenterIds.addId(market.id);
+        changedMarkets.addMarket(market);
         renewEnvelopes();
         updateNextFundingTime();
     }
@@ -137,6 +154,8 @@ public final class Markets {
         MarketRecord.MARK_PRICE_TICKS.set(market.record, markTicks);
         indexLiveTime(market);
         offCenterIds.addId(market.id);
+        changedMarkets.addMarket(market);
+        market.checkTriggers();
         if (markTicks < market.getMinMarkTicks() || markTicks > market.getMaxMarkTicks()) {
             renewEnvelopes();
         }
@@ -154,6 +173,7 @@ public final class Markets {
 
     public void setFundingIndex(Market market, long fundingIndex) {
         MarketRecord.FUNDING_INDEX.set(market.record, fundingIndex);
+        changedMarkets.addMarket(market);
         fundingVersion++;
         envelopeVersion++;
     }
@@ -185,15 +205,6 @@ public final class Markets {
             }
             queueNodes.discardRecords();
         }
-    }
-
-    public long countRestingOrders() {
-        long orderCount = 0;
-        for (Market market : listedMarkets) {
-            orderCount += market.getBook(Sides.BUY).getOrderCount();
-            orderCount += market.getBook(Sides.SELL).getOrderCount();
-        }
-        return orderCount;
     }
 
     /** Returns whether an order at this price would need a new level while the books have no room for one. */

@@ -38,6 +38,7 @@ public final class OpenOrders {
     private final ListSeekIndex sideSeekIndex;
 
     private int openCount;
+    private int untriggeredCount;
 
     OpenOrders(
             Store store,
@@ -70,6 +71,11 @@ public final class OpenOrders {
 
     public int getOpenCount() {
         return openCount;
+    }
+
+    /** It is exact between commands. */
+    public int getRestingCount() {
+        return openCount - untriggeredCount;
     }
 
     public long getPosition(long order) {
@@ -259,9 +265,11 @@ public final class OpenOrders {
     }
 
     private void indexTrigger(long order, Market market) {
+        untriggeredCount++;
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.RETRY_ROUND.get(order) == 0) {
             getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
+            market.checkTriggers();
         } else {
             deferredTriggers.addEntry(OrderRecord.RETRY_ROUND.get(order), orderId, orders.getIndex(order));
             market.deferredOrderCount++;
@@ -269,6 +277,7 @@ public final class OpenOrders {
     }
 
     private void unindexTrigger(long order, Market market) {
+        untriggeredCount--;
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.RETRY_ROUND.get(order) == 0) {
             getTriggers(order, market).removeEntry(getTriggerKey(order), orderId);

@@ -149,7 +149,7 @@ public final class GainHold {
 
     public void beginScan() {
         GlobalRecord.HOLD_STAGE.set(global, Math.min(GlobalRecord.HOLD_STAGE.get(global), UNTIL_THIS_SCAN));
-        for (Market market : state.markets.getListedMarkets()) {
+        for (Market market : state.markets.changedMarkets.listMarkets()) {
             market.updateField(MarketRecord.SCAN_DRIFT, 0);
         }
     }
@@ -160,7 +160,7 @@ public final class GainHold {
             return;
         }
         GlobalRecord.HOLD_STAGE.set(global, NO_HOLD);
-        for (Market market : state.markets.getListedMarkets()) {
+        for (Market market : state.markets.changedMarkets.listMarkets()) {
             market.updateField(MarketRecord.DRIFT, MarketRecord.SCAN_DRIFT.get(market.record));
             if (market.isLive(state.getSteadyMs())) {
                 market.updateField(MarketRecord.PREVIOUS_MARGIN_PPM, 0);
@@ -171,7 +171,7 @@ public final class GainHold {
     private void raiseStage(int stage) {
         if (!isActive() && state.getRules().resetsDriftAtHoldStart()) {
             // The offsets omit earlier fills, so the gains must omit earlier moves.
-            for (Market market : state.markets.getListedMarkets()) {
+            for (Market market : state.markets.changedMarkets.listMarkets()) {
                 market.updateField(MarketRecord.DRIFT, 0);
             }
         }

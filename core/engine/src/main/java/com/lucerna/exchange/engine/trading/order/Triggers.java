@@ -145,7 +145,7 @@ public final class Triggers {
     private long findNextDueOrder() {
         int cursor = GlobalRecord.TRIGGER_CURSOR.get(state.global);
         long firstOrder = NO_RECORD;
-        for (Market market : state.markets.getListedMarkets()) {
+        for (Market market : state.markets.listTriggeredMarkets()) {
             long order = findDueOrder(market);
             if (order != NO_RECORD && market.id > cursor) {
                 return order;

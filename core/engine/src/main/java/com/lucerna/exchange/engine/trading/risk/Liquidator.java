@@ -297,6 +297,7 @@ public final class Liquidator {
             market.prepareWrite();
             MarketRecord.REQUESTED_QUEUES.set(
                     market.record, MarketRecord.REQUESTED_QUEUES.get(market.record) | queueBit);
+            state.markets.changedMarkets.addMarket(market);
         }
     }
 }

@@ -137,7 +137,7 @@ public final class RiskScan {
 
     private int beginScanning() {
         GlobalRecord.IS_SCAN_REQUESTED.set(global, 0);
-        for (Market market : state.markets.getListedMarkets()) {
+        for (Market market : state.markets.changedMarkets.listMarkets()) {
             if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
                 market.prepareWrite();
                 MarketRecord.REQUESTED_QUEUES.set(market.record, 0);
@@ -145,6 +145,7 @@ public final class RiskScan {
             market.updateField(MarketRecord.SCAN_FUNDING, 0);
         }
         hold.beginScan();
+        state.markets.pruneChangedMarkets();
         return SCANNING;
     }
 
@@ -154,11 +155,11 @@ public final class RiskScan {
         GlobalRecord.RANKING_NUMBER.add(global, 1);
         haircut.endScan();
         modes.delistSettledMarkets();
-        for (Market market : state.markets.getListedMarkets()) {
+        for (Market market : state.markets.changedMarkets.listMarkets()) {
             market.updateField(MarketRecord.UNSETTLED_FUNDING, MarketRecord.SCAN_FUNDING.get(market.record));
         }
 
-        for (Market market : state.markets.getListedMarkets()) {
+        for (Market market : state.markets.changedMarkets.listMarkets()) {
             if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
                 return RANKING;
             }
