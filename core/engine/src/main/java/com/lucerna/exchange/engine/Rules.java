@@ -262,6 +262,14 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    public boolean skipsIdleAccounts() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean hasConstantVisitCost() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean skipsUnusedAccountIds() {
         return version >= RulesVersion.V3;
     }

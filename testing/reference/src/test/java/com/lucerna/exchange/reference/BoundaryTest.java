@@ -144,7 +144,7 @@ final class BoundaryTest extends ScenarioSupport {
     void depositEndsALiquidationThatAHaltInterrupted() {
         createTrader(A, 1000);
         createAmpleTraders(B);
-        driver.createIdleAccounts(10, 5000);
+        driver.createScannedAccounts(10, 5000);
         executeTrade(A, B, 100, 100);
         driver.drainPendingWork();
         reportPrice(1, 94);
@@ -159,7 +159,7 @@ final class BoundaryTest extends ScenarioSupport {
     @Test
     void deleveragingSpansSeveralSlices() {
         int distantAccountId = 5000;
-        driver.createIdleAccounts(10, 4990);
+        driver.createScannedAccounts(10, 4990);
         createTrader(distantAccountId, 1000);
         createAmpleTraders(B);
         executeTrade(distantAccountId, B, 100, 100);
@@ -183,7 +183,7 @@ final class BoundaryTest extends ScenarioSupport {
     @Test
     void fundingSettlesInALaterSliceThanItsRate() {
         int distantAccountId = 5000;
-        driver.createIdleAccounts(10, 4990);
+        driver.createScannedAccounts(10, 4990);
         createAmpleTraders(A, distantAccountId);
         executeTrade(A, distantAccountId, 3, 100);
         driver.drainPendingWork();

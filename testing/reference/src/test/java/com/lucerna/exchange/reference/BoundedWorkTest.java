@@ -179,11 +179,11 @@ final class BoundedWorkTest extends ScenarioSupport {
 
     @Test
     void riskScanTakesSmallSlicesUntilAnAccountMayNeedLiquidation() {
-        driver.createIdleAccounts(10, 10_240);
+        driver.createScannedAccounts(10, 10_240);
         createAmpleTraders(A, 100_000);
         executeTrade(A, 100_000, 1, 100);
         reportPrice(1, 100.01);
-        assertThat(driver.drainPendingWork()).isEqualTo(40);
+        assertThat(driver.drainPendingWork()).isEqualTo(160);
         reportPrice(1, 90);
         assertThat(driver.drainPendingWork()).isEqualTo(5);
     }

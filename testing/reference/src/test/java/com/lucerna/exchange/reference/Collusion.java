@@ -52,7 +52,7 @@ final class Collusion implements AutoCloseable {
         driver = new ExchangeDriver(haircutAuditor);
         // With idle accounts a scan takes many batches, between which the colluders act.
         int idGap = draws.pickOne(1, 1, 1200);
-        driver.createIdleAccounts(DEPOSITOR_ID, 4 * idGap);
+        driver.createScannedAccounts(DEPOSITOR_ID, 4 * idGap);
         colluderIds = IntStream.rangeClosed(1, 4)
                 .mapToObj(index -> DEPOSITOR_ID + index * idGap)
                 .collect(Collectors.toCollection(ArrayList::new));

@@ -40,7 +40,7 @@ final class FundingLimitTest extends ScenarioSupport {
     @Test
     void fundingBeyondTheUnsettledLimitIsRefusedOrWaitsForTheScan() {
         openPosition(10_000);
-        driver.createIdleAccounts(10, 10_000);
+        driver.createScannedAccounts(10, 10_000);
 
         assertThatThrownBy(() ->
                         driver.administerExchange(Collections.nCopies(6, Commands.encodeSettleFunding(2, MAX_RATE_PPB))

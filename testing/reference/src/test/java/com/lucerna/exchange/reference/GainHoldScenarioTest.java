@@ -28,7 +28,7 @@ final class GainHoldScenarioTest extends ScenarioSupport {
     void listSecondMarket() {
         driver.administerExchange(new MarketParameters(2).encodeCommand());
         reportPrice(2, 100);
-        driver.createIdleAccounts(10, 5000);
+        driver.createScannedAccounts(10, 5000);
     }
 
     @Test

@@ -255,7 +255,7 @@ final class LimitsTest extends ScenarioSupport {
         long maxPriceTicks = Integer.MAX_VALUE;
         driver.createTrader(A, 1L << 57);
         driver.createTrader(B, 1L << 57);
-        driver.createIdleAccounts(10, 2500);
+        driver.createScannedAccounts(10, 2500);
         Map<Integer, Long> prices = new TreeMap<>();
         driver.administerExchange(IntStream.rangeClosed(2, 256)
                 .mapToObj(marketId -> {

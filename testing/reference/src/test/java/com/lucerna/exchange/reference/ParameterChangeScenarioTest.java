@@ -39,7 +39,7 @@ final class ParameterChangeScenarioTest extends ScenarioSupport {
     void higherMarginRateWidensTheCapsOnlyAfterAScanOfTheLiveMarket() {
         setMarginRate(1000);
         driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(1000));
-        driver.createIdleAccounts(10, 7000);
+        driver.createScannedAccounts(10, 7000);
         createTrader(50_000, 100);
         createAmpleTraders(B);
         executeTrade(B, 50_000, 1000, 100);

@@ -140,7 +140,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
 
     @Test
     void winnerCannotWithdrawAGainBeforeTheScanFindsTheDeficit() {
-        driver.createIdleAccounts(10, 10_000);
+        driver.createScannedAccounts(10, 10_000);
         createTrader(LAST, 10_000);
         createTrader(B, 10_000);
         createTrader(C, 10_000);
@@ -343,7 +343,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
     void settlementClosesEveryPositionAndOrderAndDelistsTheMarket() {
         createTrader(A, 1000);
         createTrader(B, 5000);
-        driver.createIdleAccounts(10, 10_000);
+        driver.createScannedAccounts(10, 10_000);
         createTrader(LAST, 5000);
         createTrader(C, 5000);
         executeTrade(A, LAST, 100, 100);

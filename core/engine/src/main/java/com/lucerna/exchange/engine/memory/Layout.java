@@ -41,6 +41,15 @@ public final class Layout {
         return List.copyOf(fields);
     }
 
+    /** Checks that the fields so far fit the first cache line, and puts the next at the start of the second. */
+    public Layout startSecondLine() {
+        if (nextOffset > BitUtil.CACHE_LINE_LENGTH) {
+            throw new IllegalStateException("layout=" + name + " has " + nextOffset + " bytes in its first cache line");
+        }
+        nextOffset = BitUtil.CACHE_LINE_LENGTH;
+        return this;
+    }
+
     public Field.Int64 addInt64(String fieldName) {
         return addField(new Field.Int64(fieldName, allocateBytes(Long.BYTES, Long.BYTES)));
     }

@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.protocol.Limits;
 
 /**
  * Recomputes everything that is derived in a live state, in time that is linear in its size. Tests call it between batches,
@@ -130,6 +131,15 @@ public final class InvariantChecker {
         recordCount += PositionDirectories.findPositionIndex(account, 0) == NO_INDEX ? 0 : 1;
         positionRecordCount += recordCount;
         checkEqual("accountRecordCount", accountId, AccountRecord.POSITION_RECORD_COUNT.get(account), recordCount);
+        boolean isIdle = AccountRecord.IS_IDLE.get(account) != 0;
+        checkTrue("isActiveUnlessIdle", accountId, accounts.activeIds.containsId(accountId) != isIdle);
+        if (isIdle && accountId > Limits.FEE_ACCOUNT_ID) {
+            checkEqual("idleUseCount", accountId, nonzeroCount + openOrderCount - earlierOrderCount, 0);
+            checkTrue(
+                    "isIdleAndSolvent",
+                    accountId,
+                    AccountRecord.CASH.get(account) >= 0 && AccountRecord.IS_LIQUIDATING.get(account) == 0);
+        }
         checkEqual("positionCount", accountId, AccountRecord.POSITION_COUNT.get(account), nonzeroCount);
         checkEqual(
                 "accountOrderCount",

@@ -114,7 +114,9 @@ public final class StateLoader implements AutoCloseable {
         int accountId = AccountRecord.ACCOUNT_ID.get(source);
         buffer.checkField(
                 Accounts.isValidId(accountId) && accountId > state.accounts.getMaxAccountId(), "accountId", accountId);
-        AccountRecord.CODEC.copyFields(source, state.accounts.claimAccount(accountId));
+        long account = state.accounts.claimAccount(accountId);
+        AccountRecord.CODEC.copyFields(source, account);
+        state.accounts.setIdle(account, AccountRecord.IS_IDLE.get(source) != 0);
         buffer.checkField(
                 AccountRecord.WITHDRAWN_TOTAL.get(source) == 0 || state.accounts.tryAddWithdrawingAccount(),
                 "accountId",

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -12,18 +13,14 @@ public final class AccountRecord {
     public static final Layout LAYOUT = new Layout("account", 128);
     public static final RecordType TYPE = LAYOUT.createType();
 
-    /** Derived: the funding version at which every position was last found settled. */
-    public static final Field.Int32 SETTLED_FUNDING_VERSION = LAYOUT.addInt32("settledFundingVersion");
+    /** Derived: see {@link PositionDirectories}. An address has at most 48 bits. */
+    static final Field.Uint48 DIRECTORY = LAYOUT.addUint48("directory");
+    /** The risk scan skips an idle account, which has no position, order, debt or held gain. */
+    public static final Field.Uint8 IS_IDLE = LAYOUT.addUint8("isIdle");
 
-    public static final Field.Uint8 EXISTS = LAYOUT.addUint8("exists");
     public static final Field.Uint8 IS_LIQUIDATING = LAYOUT.addUint8("isLiquidating");
-    /** Derived: the number of nonzero positions. */
-    public static final Field.Uint16 POSITION_COUNT = LAYOUT.addUint16("positionCount");
-
     public static final Field.Int64 SEQUENCE = LAYOUT.addInt64("sequence");
     public static final Field.Int64 CASH = LAYOUT.addInt64("cash");
-    /** Derived: see {@link PositionDirectories}. */
-    static final Field.Int64 DIRECTORY = LAYOUT.addInt64("directory");
     /** 0 selects the default. */
     public static final Field.Int32 MAX_OPEN_ORDERS = LAYOUT.addInt32("maxOpenOrders");
     /** Derived; voided orders count. */
@@ -34,28 +31,35 @@ public final class AccountRecord {
     public static final Field.Int32 INITIAL_MARGIN_BOUND_VERSION = LAYOUT.addInt32("initialMarginBoundVersion");
     public static final Field.Int64 MIN_POSITION_VALUE = LAYOUT.addInt64("minPositionValue");
     public static final Field.Int64 MAX_INITIAL_MARGIN = LAYOUT.addInt64("maxInitialMargin");
-    public static final Field.Int64 MAX_MAINTENANCE_MARGIN = LAYOUT.addInt64("maxMaintenanceMargin");
+    public static final Field.Int64 MAX_MAINTENANCE_MARGIN =
+            LAYOUT.startSecondLine().addInt64("maxMaintenanceMargin");
     /** The notional of all positions at the highest prices of their markets. */
     public static final Field.Int64 MAX_GROSS_NOTIONAL = LAYOUT.addInt64("maxGrossNotional");
 
-    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
-
-    public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
-    /** Derived. */
-    public static final Field.Int32 POSITION_RECORD_COUNT = LAYOUT.addInt32("positionRecordCount");
-
     public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
     public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");
+    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+    public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
+    /** Derived: the funding version at which every position was last found settled. */
+    public static final Field.Int32 SETTLED_FUNDING_VERSION = LAYOUT.addInt32("settledFundingVersion");
+    /** Derived. */
+    public static final Field.Int32 POSITION_RECORD_COUNT = LAYOUT.addInt32("positionRecordCount");
+    /** Derived: the number of nonzero positions. */
+    public static final Field.Uint16 POSITION_COUNT = LAYOUT.addUint16("positionCount");
+
+    public static final Field.Uint8 EXISTS = LAYOUT.addUint8("exists");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
-            ACCOUNT_ID,
-            SEQUENCE,
-            CASH,
-            DEPOSITED_TOTAL,
-            WITHDRAWN_TOTAL,
-            MAX_OPEN_ORDERS,
-            REQUESTS_PER_SECOND,
-            IS_LIQUIDATING));
+                    ACCOUNT_ID,
+                    SEQUENCE,
+                    CASH,
+                    DEPOSITED_TOTAL,
+                    WITHDRAWN_TOTAL,
+                    MAX_OPEN_ORDERS,
+                    REQUESTS_PER_SECOND,
+                    IS_LIQUIDATING,
+                    IS_IDLE))
+            .introduceFields(RulesVersion.V5, IS_IDLE);
 
     private AccountRecord() {}
 

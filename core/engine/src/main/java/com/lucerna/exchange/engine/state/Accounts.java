@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.Limits;
+import java.util.function.BooleanSupplier;
 
 /**
  * Accounts, addressed by id, and their positions. A position record is created on first use. {@link PositionSweeper} frees
@@ -22,7 +23,10 @@ public final class Accounts {
     public final Table table;
     public final Table positions;
     public final IdSet ids;
+    /** The accounts that are not {@link AccountRecord#IS_IDLE idle}. */
+    public final IdSet activeIds;
 
+    private final BooleanSupplier startsIdle;
     private final PositionDirectories directories;
     private final long accountsAddress;
     private final long positionsAddress;
@@ -31,10 +35,12 @@ public final class Accounts {
     /** The pages of the table that hold an account. */
     private long pageCount;
 
-    Accounts(Store store) {
+    Accounts(Store store, BooleanSupplier startsIdle) {
         table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ID + 1);
         positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
         ids = new IdSet(store, "account ids", EngineLimits.MAX_ID);
+        activeIds = new IdSet(store, "active account ids", EngineLimits.MAX_ID);
+        this.startsIdle = startsIdle;
         directories = new PositionDirectories(store);
         accountsAddress = table.getAddress();
         positionsAddress = positions.getAddress();
@@ -81,6 +87,7 @@ public final class Accounts {
         long account = table.claimRecord(accountId + 1);
         AccountRecord.EXISTS.set(account, 1);
         AccountRecord.ACCOUNT_ID.set(account, accountId);
+        setIdle(account, startsIdle.getAsBoolean());
         return account;
     }
 
@@ -92,9 +99,28 @@ public final class Accounts {
         return table.getIndexLimit() - 2;
     }
 
-    /** Returns the lowest id of an account from {@code accountId} on, or {@link IdSet#NO_ID}. */
-    public int findAccountIdFrom(int accountId) {
-        return ids.findIdFrom(accountId);
+    /** Must accompany the acceptance of each order. */
+    public void activateAccount(long account) {
+        if (AccountRecord.IS_IDLE.get(account) != 0) {
+            setIdle(account, false);
+        }
+    }
+
+    public void setIdle(long account, boolean isIdle) {
+        table.prepareWrite(account);
+        AccountRecord.IS_IDLE.set(account, isIdle ? 1 : 0);
+        if (isIdle) {
+            activeIds.removeId(AccountRecord.ACCOUNT_ID.get(account));
+        } else {
+            activeIds.addId(AccountRecord.ACCOUNT_ID.get(account));
+        }
+    }
+
+    /** For a return to rules version 4, which scans every account. */
+    void activateAllAccounts() {
+        for (int accountId = 0; accountId != IdSet.NO_ID; accountId = ids.findIdFrom(accountId + 1)) {
+            activateAccount(getAccount(accountId));
+        }
     }
 
     public long getCash(int accountId) {

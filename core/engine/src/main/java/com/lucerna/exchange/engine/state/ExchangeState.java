@@ -28,7 +28,7 @@ public final class ExchangeState {
 
     private final Table treeNodes = SortedIndex.createNodeTable(store, MAX_TREE_NODE_COUNT);
 
-    public final Accounts accounts = new Accounts(store);
+    public final Accounts accounts = new Accounts(store, () -> getRules().skipsIdleAccounts());
     public final KnownOrders knownOrders =
             new KnownOrders(store, global, () -> getRules().limitsKnownOrders());
     public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
@@ -100,6 +100,9 @@ public final class ExchangeState {
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
             sessions.results.clearLaterFields(new Rules(rulesVersion));
+            if (rulesVersion < RulesVersion.V5) {
+                accounts.activateAllAccounts();
+            }
             if (rulesVersion < RulesVersion.V3) {
                 // The phases of a haircut become a ranking without requested queues, which leads to a new scan.
                 GlobalRecord.SCAN_PHASE.set(global, Math.min(GlobalRecord.SCAN_PHASE.get(global), ScanPhases.RANKING));

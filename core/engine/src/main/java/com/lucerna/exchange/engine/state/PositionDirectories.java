@@ -22,8 +22,7 @@ public final class PositionDirectories {
 
     static final Field.Int32 POSITION_INDEX = new Field.Int32("positionIndex", 0);
 
-    /** Its top byte is 0, so that a store can prefetch the slot. */
-    private static final Field.Int32 MARKET_ID = new Field.Int32("marketId", 4);
+    private static final Field.Uint16 MARKET_ID = new Field.Uint16("marketId", 4);
 
     private static final int SLOT_BYTES = 8;
     private static final int MIN_SLOT_BITS = 2;
@@ -49,7 +48,8 @@ public final class PositionDirectories {
     public static void prefetchSlot(long account, int marketId) {
         long directory = AccountRecord.DIRECTORY.get(account);
         if (directory != NO_DIRECTORY) {
-            Prefetcher.touchField(getSlot(directory, marketId), MARKET_ID);
+            // The slot's last byte is unused.
+            Prefetcher.touchRecord(getSlot(directory, marketId));
         }
     }
 
@@ -66,7 +66,7 @@ public final class PositionDirectories {
     /** Adds a market that has no entry. A restore may call it concurrently for different accounts. */
     void addEntry(long account, int marketId, int positionIndex) {
         int entryCount = AccountRecord.POSITION_RECORD_COUNT.add(account, 1);
-        if (4 * entryCount > 3 * getSlotCount(AccountRecord.DIRECTORY.get(account))) {
+        if (2 * entryCount > getSlotCount(AccountRecord.DIRECTORY.get(account))) {
             resizeDirectory(account, entryCount);
         }
         long slot = findSlot(AccountRecord.DIRECTORY.get(account), marketId);
@@ -86,7 +86,7 @@ public final class PositionDirectories {
             insertEntry(directory, entry);
         }
         int entryCount = AccountRecord.POSITION_RECORD_COUNT.add(account, -1);
-        if (entryCount > 0 && 4 * entryCount < getSlotCount(directory)) {
+        if (entryCount > 0 && 8 * entryCount <= getSlotCount(directory)) {
             resizeDirectory(account, entryCount);
         }
     }
@@ -140,10 +140,10 @@ public final class PositionDirectories {
         return getSlot(directory, 0) + (long) getSlotCount(directory) * SLOT_BYTES + (long) rank * Short.BYTES;
     }
 
-    /** Moves the entries to the smallest directory of which {@code entryCount} entries use at most 3/4. */
+    /** Moves the entries to the smallest directory of which {@code entryCount} entries use at most half. */
     private void resizeDirectory(long account, int entryCount) {
         long oldDirectory = AccountRecord.DIRECTORY.get(account);
-        int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.ceilDiv(4 * entryCount, 3) - 1);
+        int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(2 * entryCount - 1);
         long directory = allocateDirectory(Math.max(MIN_SLOT_BITS, slotBits));
         AccountRecord.DIRECTORY.set(account, directory);
         if (oldDirectory == NO_DIRECTORY) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.driver;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
@@ -143,7 +144,18 @@ public final class ExchangeDriver implements AutoCloseable {
                 .forEach(login -> logins.put(login.accountId(), login));
     }
 
-    /** Creates empty accounts with ids from {@code firstAccountId}, which make a risk scan take more batches. */
+    /**
+     * Creates empty accounts that make each of the first 1,024 risk scans take more batches. They come from rules version 4,
+     * because an account of later rules is scanned only after an order.
+     */
+    public void createScannedAccounts(int firstAccountId, int accountCount) {
+        int rulesVersion = queryExchange().rulesVersion();
+        executor.setRulesVersion(Math.min(rulesVersion, RulesVersion.V4));
+        createIdleAccounts(firstAccountId, accountCount);
+        executor.setRulesVersion(rulesVersion);
+    }
+
+    /** Creates empty accounts with ids from {@code firstAccountId}. */
     public void createIdleAccounts(int firstAccountId, int accountCount) {
         IntStream.range(firstAccountId, firstAccountId + accountCount)
                 .mapToObj(id -> Commands.encodeSetAccount(id, 0, 0))

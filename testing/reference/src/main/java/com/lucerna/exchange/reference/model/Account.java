@@ -30,6 +30,7 @@ final class Account {
     int maxOpenOrders = DEFAULT_MAX_OPEN_ORDERS;
     int requestsPerSecond;
     boolean isLiquidating;
+    boolean isIdle;
 
     Account(int id) {
         this.id = id;

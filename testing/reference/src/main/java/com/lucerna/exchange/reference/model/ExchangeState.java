@@ -84,7 +84,11 @@ final class ExchangeState {
     }
 
     Account ensureAccount(int accountId) {
-        return accounts.computeIfAbsent(accountId, Account::new);
+        return accounts.computeIfAbsent(accountId, _ -> {
+            var account = new Account(accountId);
+            account.isIdle = hasRules(RulesVersion.V5);
+            return account;
+        });
     }
 
     int getMaxId() {

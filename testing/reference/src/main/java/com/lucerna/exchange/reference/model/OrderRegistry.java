@@ -35,6 +35,7 @@ final class OrderRegistry {
 
     void registerOrder(Order order) {
         order.id = ++state.lastOrderId;
+        order.account.isIdle = false;
         order.createTimeMs = state.nowMs;
         order.account.getPosition(order.market);
         state.openOrders.put(order.id, order);

@@ -40,6 +40,7 @@ final class RiskScan {
     private int budget;
     private long scanDeficit;
     private long gainTotal;
+    private long scanCount;
 
     RiskScan(ExchangeState state, OrderRegistry registry, Ledger ledger, Liquidation liquidation, Pricing pricing) {
         this.pricing = pricing;
@@ -64,11 +65,15 @@ final class RiskScan {
                 startNextPhase();
                 continue;
             }
-            budget--;
             cursor = state.hasRules(RulesVersion.V3)
                     ? Objects.requireNonNull(state.accounts.ceilingKey(cursor))
                     : cursor;
             Account account = state.accounts.get(cursor);
+            if (account != null && account.isIdle) {
+                cursor++;
+                continue;
+            }
+            budget--;
             if (account != null && phase != Phase.SCANNING) {
                 budget -= RANKING_COST * account.getNonzeroPositions().size();
                 if (phase == Phase.RANKING) {
@@ -85,6 +90,7 @@ final class RiskScan {
 
     /** Drops the state that rules version 4 lacks. */
     void returnToVersion4() {
+        state.accounts.values().forEach(account -> account.isIdle = false);
         state.markets.values().forEach(market -> market.markSourceTimeMs = 0);
     }
 
@@ -116,6 +122,7 @@ final class RiskScan {
             state.markets.values().forEach(market -> market.scanFunding = 0);
             state.solvency.beginScan();
             phase = Phase.SCANNING;
+            scanCount++;
         }
     }
 
@@ -195,7 +202,8 @@ final class RiskScan {
     /** Returns whether the cursor advances. */
     private boolean visitAccount(Account account) {
         List<Position> positions = account.getNonzeroPositions();
-        budget -= positions.size();
+        boolean isRoutine = state.hasRules(RulesVersion.V5) && !state.solvency.isHolding;
+        budget -= isRoutine ? 3 + 4 * (positions.size() / 64) : positions.size();
         for (Position position : positions) {
             if (position.fundingIndex != position.market.fundingIndex) {
                 budget -= SETTLEMENT_COST;
@@ -220,6 +228,12 @@ final class RiskScan {
         }
         if (positions.isEmpty() || account.computeEquity() >= account.computeMaintenanceMargin()) {
             account.isLiquidating = false;
+            account.isIdle = state.hasRules(RulesVersion.V5)
+                    && scanCount % 1_024 == 0
+                    && positions.isEmpty()
+                    && account.openOrders.isEmpty()
+                    && account.cash >= 0
+                    && state.solvency.computeHeldGain(account) == 0;
             return true;
         }
         if (state.steadyMs < state.graceEndTimeMs && account.computeEquity() >= 0 && !account.isLiquidating) {

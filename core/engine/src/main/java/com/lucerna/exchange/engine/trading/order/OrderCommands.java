@@ -362,6 +362,7 @@ public final class OrderCommands {
     }
 
     private long createOrder(long message, long position, Market market, long clientOrderId) {
+        accounts.activateAccount(accounts.getAccount(request.accountId));
         long order = knownOrders.table.allocateRecord();
         OrderRecord.ORDER_ID.set(order, GlobalRecord.LAST_ORDER_ID.add(global, 1));
         OrderRecord.ATTRIBUTES.set(order, request.attributes);

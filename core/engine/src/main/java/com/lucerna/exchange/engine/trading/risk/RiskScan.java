@@ -6,6 +6,7 @@ import static com.lucerna.exchange.engine.state.ScanPhases.MEASURING;
 import static com.lucerna.exchange.engine.state.ScanPhases.RANKING;
 import static com.lucerna.exchange.engine.state.ScanPhases.SCANNING;
 
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -36,6 +37,15 @@ public final class RiskScan {
 
     /** Applies during a gain hold, when accounts may await liquidation. */
     private static final int URGENT_SLICE_BUDGET = 2_048;
+
+    /** Independent of the fills before it, so that the accounts of a routine slice are known before its batch executes. */
+    private static final int ROUTINE_VISIT_COST = 4;
+
+    /** A larger account costs several visits, which bounds a slice at 4,096 positions. */
+    private static final int POSITIONS_PER_ROUTINE_VISIT = 64;
+
+    /** The other scans leave the set of scanned accounts as it is, for the same reason. */
+    private static final int IDLE_CHECK_INTERVAL_SCANS = 1_024;
 
     private static final int SETTLE_COST = 4;
     private static final int RANK_COST = 3;
@@ -99,20 +109,17 @@ public final class RiskScan {
                 : ROUTINE_SLICE_BUDGET;
         while (budget > 0 && isInProgressOrRequested()) {
             int phase = GlobalRecord.SCAN_PHASE.get(global);
-            int accountId = GlobalRecord.SCAN_CURSOR.get(global);
-            if (phase == IDLE || accountId > accounts.getMaxAccountId()) {
+            int accountId = phase == IDLE ? IdSet.NO_ID : findAccountIdFrom(GlobalRecord.SCAN_CURSOR.get(global));
+            if (accountId == IdSet.NO_ID) {
                 endPhase(phase);
                 continue;
             }
-            if (state.getRules().skipsUnusedAccountIds()) {
-                accountId = accounts.findAccountIdFrom(accountId);
-                GlobalRecord.SCAN_CURSOR.set(global, accountId);
-            }
+            GlobalRecord.SCAN_CURSOR.set(global, accountId);
             prefetcher.prefetchFrom(accountId, phase != SCANNING);
             long account = accounts.getAccount(accountId);
             // Under rules version 2 an unused id is visited too. Its zero record costs 1 and has no effect.
             int positionCount = AccountRecord.POSITION_COUNT.get(account);
-            budget -= 1 + positionCount * (phase == SCANNING ? 1 : RANK_COST);
+            budget -= computeVisitCost(phase, positionCount);
             switch (phase) {
                 case RANKING -> rankPositions(account);
                 case MEASURING -> haircut.measureGain(account);
@@ -122,7 +129,33 @@ public final class RiskScan {
             if (phase != SCANNING || visitAccount(account, positionCount)) {
                 GlobalRecord.SCAN_CURSOR.set(global, accountId + 1);
             }
+            if (phase == SCANNING && positionCount == 0 && becomesIdle(account)) {
+                accounts.setIdle(account, true);
+            }
         }
+    }
+
+    private int findAccountIdFrom(int minId) {
+        if (state.getRules().skipsUnusedAccountIds()) {
+            return accounts.activeIds.findIdFrom(minId);
+        }
+        return minId <= accounts.getMaxAccountId() ? minId : IdSet.NO_ID;
+    }
+
+    private int computeVisitCost(int phase, int positionCount) {
+        if (phase == SCANNING && !hold.isActive() && state.getRules().hasConstantVisitCost()) {
+            return ROUTINE_VISIT_COST * (1 + positionCount / POSITIONS_PER_ROUTINE_VISIT);
+        }
+        return 1 + positionCount * (phase == SCANNING ? 1 : RANK_COST);
+    }
+
+    /** For an account without positions that has just been visited. */
+    private boolean becomesIdle(long account) {
+        return GlobalRecord.RANKING_NUMBER.get(global) % IDLE_CHECK_INTERVAL_SCANS == 0
+                && state.getRules().skipsIdleAccounts()
+                && AccountRecord.OPEN_ORDER_COUNT.get(account) == 0
+                && AccountRecord.CASH.get(account) >= 0
+                && hold.computeHeldGain(account) == 0;
     }
 
     private void endPhase(int phase) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.risk;
 
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -41,13 +42,14 @@ final class ScanPrefetcher {
     }
 
     private void prefetchGroup(int accountId, boolean isRanking) {
-        int maxAccountId = Math.min(accountId + GROUP_ACCOUNT_COUNT - 1, accounts.getMaxAccountId());
+
         int accountCount = 0;
         int positionCount = 0;
-        for (endAccountId = accountId;
-                endAccountId <= maxAccountId && positionCount < GROUP_POSITION_COUNT;
-                endAccountId++) {
-            long account = accounts.getAccount(endAccountId);
+        int nextId = accountId;
+        for (int i = 0; i < GROUP_ACCOUNT_COUNT && nextId != IdSet.NO_ID && positionCount < GROUP_POSITION_COUNT; i++) {
+            long account = accounts.getAccount(nextId);
+            endAccountId = nextId + 1;
+            nextId = accounts.activeIds.findIdFrom(endAccountId);
             if (AccountRecord.POSITION_COUNT.get(account) > 0 && (isRanking || !margin.hasSafeBounds(account))) {
                 positionCount += AccountRecord.POSITION_COUNT.get(account);
                 groupAccounts[accountCount++] = account;
