@@ -34,11 +34,11 @@ public final class Engines {
     }
 
     /**
-     * Lets this process hold a thousand engines at once, where its address space holds about 150 of full capacity. Each
-     * table of a later engine then ends at 4 GiB.
+     * Lets this process hold 500 engines at once, where its address space holds about 150 of full capacity. Each
+     * table of a later engine then ends at 16 GiB.
      */
     public static void reduceCapacity() {
-        Region.limitCapacity(4L << 30);
+        Region.limitCapacity(16L << 30);
     }
 
     /** Starts rebuilding an engine from the chunks of a {@link FrozenState}. */

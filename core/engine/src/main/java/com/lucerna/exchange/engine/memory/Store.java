@@ -21,8 +21,8 @@ public final class Store {
         }
     }
 
-    private static final long POOL_CAPACITY_BYTES = 200L << 30;
-    private static final long SORT_BUFFER_CAPACITY_BYTES = 9L << 30;
+    private static final long POOL_CAPACITY_BYTES = 256L << 30;
+    private static final long SORT_BUFFER_CAPACITY_BYTES = 10L << 30;
 
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
     private static final int POOL_RESERVE_DIVISOR = 8;

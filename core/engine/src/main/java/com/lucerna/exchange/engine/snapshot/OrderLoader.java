@@ -105,6 +105,7 @@ final class OrderLoader implements AutoCloseable {
                 && !OrderRecord.isOpen(order)
                 && OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID);
         buffer.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
+        OrderSource.unpackCondition(state.knownOrders, order);
         state.knownOrders.indexOrder(order);
         state.knownOrders.appendClosedOrder(order);
     }
@@ -119,6 +120,7 @@ final class OrderLoader implements AutoCloseable {
         buffer.checkField(isValid, "orderId", orderId);
         ConditionRecord.CODEC.copyFields(source, state.knownOrders.claimCondition(order));
         if (OrderRecord.isOpen(order)) {
+            OrderSource.unpackCondition(state.knownOrders, order);
             state.openOrders.indexCondition(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         }
     }

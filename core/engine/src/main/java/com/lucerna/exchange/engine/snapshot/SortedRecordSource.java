@@ -23,9 +23,15 @@ final class SortedRecordSource implements RecordSource {
      * @param keyFunction returns {@link RecordSorter#NO_KEY} for a record to leave out
      */
     SortedRecordSource(FrozenTable table, long scratch, int keyPrefixBytes, LongUnaryOperator keyFunction) {
+        this(table, 0, scratch, keyPrefixBytes, keyFunction);
+    }
+
+    /** Leaves the sort buffer's space for {@code precedingCount} records to another open source. */
+    SortedRecordSource(
+            FrozenTable table, int precedingCount, long scratch, int keyPrefixBytes, LongUnaryOperator keyFunction) {
         this.table = table;
-        RecordSorter.reserveBuffer(table.store(), table.indexLimit());
-        sorter = new RecordSorter(table.store(), 0, table.indexLimit(), table.indexLimit(), index -> {
+        RecordSorter.reserveBuffer(table.store(), (long) precedingCount + table.indexLimit());
+        sorter = new RecordSorter(table.store(), precedingCount, table.indexLimit(), table.indexLimit(), index -> {
             table.readPrefix(index, keyPrefixBytes, scratch);
             return keyFunction.applyAsLong(scratch);
         });

@@ -13,7 +13,6 @@ import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
@@ -30,6 +29,7 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable global;
     private final FrozenTable markets;
     private final FrozenTable accounts;
+    private final FrozenTable accountExtensions;
     private final FrozenTable positions;
     private final FrozenTable keys;
     private final FrozenTable sessions;
@@ -56,6 +56,7 @@ public final class StateEncoder implements FrozenState {
         global = state.globalTable.freezeTable(viewPosition);
         markets = state.markets.table.freezeTable(viewPosition);
         accounts = state.accounts.table.freezeTable(viewPosition);
+        accountExtensions = state.accounts.extensions.freezeTable(viewPosition);
         positions = state.accounts.positions.freezeTable(viewPosition);
         keys = state.sessions.keys.freezeTable(viewPosition);
         sessions = state.sessions.table.freezeTable(viewPosition);
@@ -138,23 +139,20 @@ public final class StateEncoder implements FrozenState {
             case EXCHANGE -> new SortedRecordSource(global, scratch, 0, _ -> 0);
             case MARKET -> new SortedRecordSource(markets, scratch, ID_PREFIX_BYTES, MarketRecord.MARKET_ID::get);
             case ACCOUNT -> new IdRecordSource(accounts, accountIds, 1, AccountRecord.EXISTS);
-            case POSITION ->
-                new SortedRecordSource(
-                        positions,
-                        scratch,
-                        positions.recordBytes(),
-                        position -> selectKey(
-                                PositionRecord.hasEncodedState(position), PositionRecord.getSortKey(position)));
+            case POSITION -> new PositionSource(positions, accountExtensions, scratch);
             case KEY -> new IdRecordSource(keys, keyIds, 0, KeyRecord.KEY_ID);
             case SESSION -> new SortedRecordSource(sessions, scratch, ID_PREFIX_BYTES, SessionRecord.SESSION_ID::get);
             case RESULT -> new ResultSource(sessions, results, scratch);
             case OPEN_ORDER ->
-                new SortedRecordSource(
-                        orders,
-                        scratch,
-                        ID_PREFIX_BYTES,
-                        order -> selectKey(OrderRecord.isOpen(order), OrderRecord.ORDER_ID.get(order)));
-            case CLOSED_ORDER -> openClosedOrders();
+                new OrderSource(
+                        new SortedRecordSource(
+                                orders,
+                                scratch,
+                                ID_PREFIX_BYTES,
+                                order -> selectKey(OrderRecord.isOpen(order), OrderRecord.ORDER_ID.get(order))),
+                        conditions,
+                        scratch);
+            case CLOSED_ORDER -> new OrderSource(openClosedOrders(), conditions, scratch);
             case ORDER_CONDITION ->
                 new SortedRecordSource(
                         conditions,

@@ -130,6 +130,12 @@ public final class StateLoader implements AutoCloseable {
         buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
         boolean holdsOnlyTimer = marketId == 0 && PositionRecord.LOTS.get(source) == 0;
         buffer.checkField(market != null || holdsOnlyTimer, "marketId", marketId);
+        if (marketId == 0) {
+            PositionSource.unpackExtension(state.accounts, source);
+            if (!PositionRecord.hasEncodedState(source)) {
+                return;
+            }
+        }
         long position = state.accounts.claimPosition(accountId, marketId);
         buffer.checkField(!PositionRecord.hasEncodedState(position), "marketId", marketId);
         state.timers.setDeadManDeadline(position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(source));

@@ -44,6 +44,8 @@ public final class AccountRecord {
     public static final Field.Int32 SETTLED_FUNDING_VERSION = LAYOUT.addInt32("settledFundingVersion");
     /** Derived. */
     public static final Field.Int32 POSITION_RECORD_COUNT = LAYOUT.addInt32("positionRecordCount");
+    /** The index of the {@link AccountExtensionRecord}, if there is one. */
+    static final Field.Int32 EXTENSION = LAYOUT.addInt32("extension");
     /** Derived: the number of nonzero positions. */
     public static final Field.Uint16 POSITION_COUNT = LAYOUT.addUint16("positionCount");
 

@@ -21,6 +21,7 @@ public final class Accounts {
     private static final int RECORDS_PER_PAGE = 32;
 
     public final Table table;
+    public final Table extensions;
     public final Table positions;
     public final IdSet ids;
     /** The accounts that are not {@link AccountRecord#IS_IDLE idle}. */
@@ -37,6 +38,7 @@ public final class Accounts {
 
     Accounts(Store store, BooleanSupplier startsIdle) {
         table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ID + 1);
+        extensions = new Table(store, AccountExtensionRecord.LAYOUT, EngineLimits.MAX_ID + 1);
         positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
         ids = new IdSet(store, "account ids", EngineLimits.MAX_ID);
         activeIds = new IdSet(store, "active account ids", EngineLimits.MAX_ID);
@@ -89,6 +91,22 @@ public final class Accounts {
         AccountRecord.ACCOUNT_ID.set(account, accountId);
         setIdle(account, startsIdle.getAsBoolean());
         return account;
+    }
+
+    /** Returns the extension to read, which is the all-zero record if the account has none. */
+    public long getExtension(int accountId) {
+        return extensions.getRecord(AccountRecord.EXTENSION.get(getAccount(accountId)));
+    }
+
+    /** Returns the account's writable extension, and creates it if needed. */
+    public long claimExtension(int accountId) {
+        if (AccountRecord.EXTENSION.get(getAccount(accountId)) == NO_INDEX) {
+            long extension = extensions.allocateRecord();
+            AccountExtensionRecord.ACCOUNT_ID.set(extension, accountId);
+            AccountRecord.EXTENSION.set(getAccount(accountId), extensions.getIndex(extension));
+        }
+        extensions.prepareWrite(getExtension(accountId));
+        return getExtension(accountId);
     }
 
     public int getAccountCount() {
@@ -225,13 +243,11 @@ public final class Accounts {
     }
 
     void clearGainOffsets() {
-        for (int accountId = 0; accountId != IdSet.NO_ID; accountId = ids.findIdFrom(accountId + 1)) {
-            long record = getPosition(accountId, 0);
-            if (PositionRecord.HOLD_NUMBER.get(record) != 0) {
-                positions.prepareWrite(record);
-                PositionRecord.HOLD_NUMBER.set(record, 0);
-                PositionRecord.GAIN_OFFSET.set(record, 0);
-            }
+        for (int index = 1; index < extensions.getIndexLimit(); index++) {
+            long extension = extensions.getRecord(index);
+            extensions.prepareWrite(extension);
+            AccountExtensionRecord.HOLD_NUMBER.set(extension, 0);
+            AccountExtensionRecord.GAIN_OFFSET.set(extension, 0);
         }
     }
 
@@ -243,6 +259,7 @@ public final class Accounts {
 
     long getLiveBytes() {
         return (long) accountCount * AccountRecord.LAYOUT.getRecordBytes()
+                + extensions.getLiveBytes()
                 + positions.getLiveBytes()
                 + (long) positions.getRecordCount() * Integer.BYTES;
     }

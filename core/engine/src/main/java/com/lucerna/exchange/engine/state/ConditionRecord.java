@@ -6,9 +6,9 @@ import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import java.util.List;
 
-/** The fields that only orders with a trigger, an expiry, the reduce-only flag or a late update need. */
+/** The fields that few orders need, such as a trigger or an expiry. The record is created on first use. */
 public final class ConditionRecord {
-    public static final Layout LAYOUT = new Layout("order condition", 64);
+    public static final Layout LAYOUT = new Layout("order extension", 128);
 
     public static final Field.Int64 ORDER_ID = LAYOUT.addInt64("orderId");
     public static final Field.Int64 EXPIRE_TIME_MS = LAYOUT.addInt64("expireTimeMs");
@@ -23,8 +23,12 @@ public final class ConditionRecord {
     /** Derived: the index of the position's next resting reduce-only order. */
     static final Field.Int32 NEXT_REDUCE_ONLY = LAYOUT.addInt32("nextReduceOnly");
 
+    /** The round that retries the deferred trigger of an untriggered order, or 0. */
+    public static final Field.Int64 RETRY_ROUND = LAYOUT.addInt64("retryRound");
     /** The steady time from which a trigger that could fill in part is no longer deferred, or 0 before its first deferral. */
     public static final Field.Int64 DEFERRAL_DEADLINE_MS = LAYOUT.addInt64("deferralDeadlineMs");
+    /** Identifies the terms of a {@link OrderRecord#isRejection rejection}. */
+    public static final Field.Int64 TERMS_HASH = LAYOUT.addInt64("termsHash");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ORDER_ID,

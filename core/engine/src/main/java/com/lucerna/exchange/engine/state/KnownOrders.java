@@ -95,7 +95,7 @@ public final class KnownOrders {
         for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
             long order = table.getRecord(HashIndex.getValue(slot));
             if (OrderRecord.isRejection(order)
-                    && OrderRecord.TERMS_HASH.get(order) == termsHash
+                    && ConditionRecord.TERMS_HASH.get(getCondition(order)) == termsHash
                     && hasClientId(order, accountId, id)) {
                 return ResultCode.get((short) OrderRecord.CLOSE_CAUSE.get(order));
             }
@@ -118,7 +118,7 @@ public final class KnownOrders {
         OrderRecord.MARKET_ID.set(order, marketId);
         OrderRecord.ACCOUNT_ID.set(order, accountId);
         ClientOrderIds.copyId(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
-        OrderRecord.TERMS_HASH.set(order, termsHash);
+        ConditionRecord.TERMS_HASH.set(claimCondition(order), termsHash);
         OrderRecord.CLOSE_CAUSE.set(order, code.value());
         indexOrder(order);
         retainClosedOrder(order);
@@ -379,7 +379,7 @@ public final class KnownOrders {
     private int computeClientIdHash(long order) {
         return ClientOrderIds.computeHash(
                 OrderRecord.isRejection(order)
-                        ? HashIndex.mixKey(hashSeed, OrderRecord.TERMS_HASH.get(order))
+                        ? HashIndex.mixKey(hashSeed, ConditionRecord.TERMS_HASH.get(getCondition(order)))
                         : hashSeed,
                 OrderRecord.ACCOUNT_ID.get(order),
                 OrderRecord.CLIENT_ORDER_ID.getAddress(order));

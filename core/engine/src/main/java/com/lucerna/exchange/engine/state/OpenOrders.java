@@ -240,7 +240,7 @@ public final class OpenOrders {
         orders.prepareWrite(order);
         PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), 1);
         OrderRecord.setStatus(order, OrderRecord.STATUS_UNTRIGGERED);
-        OrderRecord.RETRY_ROUND.set(order, retryRound);
+        storeRetryRound(order, retryRound);
         indexTrigger(order, market);
     }
 
@@ -248,7 +248,7 @@ public final class OpenOrders {
     public void setRetryRound(long order, Market market, long retryRound) {
         orders.prepareWrite(order);
         unindexTrigger(order, market);
-        OrderRecord.RETRY_ROUND.set(order, retryRound);
+        storeRetryRound(order, retryRound);
         indexTrigger(order, market);
     }
 
@@ -267,11 +267,11 @@ public final class OpenOrders {
     private void indexTrigger(long order, Market market) {
         untriggeredCount++;
         long orderId = OrderRecord.ORDER_ID.get(order);
-        if (OrderRecord.RETRY_ROUND.get(order) == 0) {
+        if (getRetryRound(order) == 0) {
             getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
             market.checkTriggers();
         } else {
-            deferredTriggers.addEntry(OrderRecord.RETRY_ROUND.get(order), orderId, orders.getIndex(order));
+            deferredTriggers.addEntry(getRetryRound(order), orderId, orders.getIndex(order));
             market.deferredOrderCount++;
         }
     }
@@ -279,12 +279,21 @@ public final class OpenOrders {
     private void unindexTrigger(long order, Market market) {
         untriggeredCount--;
         long orderId = OrderRecord.ORDER_ID.get(order);
-        if (OrderRecord.RETRY_ROUND.get(order) == 0) {
+        if (getRetryRound(order) == 0) {
             getTriggers(order, market).removeEntry(getTriggerKey(order), orderId);
         } else {
-            deferredTriggers.removeEntry(OrderRecord.RETRY_ROUND.get(order), orderId);
+            deferredTriggers.removeEntry(getRetryRound(order), orderId);
             market.deferredOrderCount--;
         }
+    }
+
+    private long getRetryRound(long order) {
+        return ConditionRecord.RETRY_ROUND.get(knownOrders.getCondition(order));
+    }
+
+    private void storeRetryRound(long order, long retryRound) {
+        knownOrders.conditions.prepareWrite(knownOrders.getCondition(order));
+        ConditionRecord.RETRY_ROUND.set(knownOrders.getCondition(order), retryRound);
     }
 
     public void addToBook(long order, Market market) {

@@ -40,11 +40,9 @@ public final class OrderRecord {
     public static final Field.Int32 ACCOUNT_NEXT = LAYOUT.addInt32("accountNext");
     public static final Field.Int32 ID_CHAIN_NEXT = LAYOUT.addInt32("idChainNext");
 
-    public static final Field.Int64 PRIORITY = LAYOUT.addInt64("priority");
+    public static final Field.Int64 PRIORITY = LAYOUT.startSecondLine().addInt64("priority");
     /** In {@link RuleClocks#getServiceMs service time}. It replaces the priority when the order closes. */
     public static final Field.Int64 CLOSE_TIME_MS = new Field.Int64("closeTimeMs", PRIORITY.offset());
-    /** It replaces the priority in an untriggered order: the round that retries its deferred trigger, or 0. */
-    static final Field.Int64 RETRY_ROUND = new Field.Int64("retryRound", PRIORITY.offset());
 
     public static final Field.Uint48 CREATE_TIME_MS = LAYOUT.addUint48("createTimeMs");
 
@@ -52,8 +50,6 @@ public final class OrderRecord {
     static final Field.Uint16 UPDATE_AGE = LAYOUT.addUint16("updateAge");
 
     public static final Field.Int64 FILLED_NOTIONAL = LAYOUT.addInt64("filledNotional");
-    /** It replaces the notional in a {@link #isRejection rejection}, and is below 2^56 like that. */
-    static final Field.Int64 TERMS_HASH = new Field.Int64("termsHash", FILLED_NOTIONAL.offset());
 
     public static final Field.Bytes CLIENT_ORDER_ID =
             LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
@@ -148,7 +144,7 @@ public final class OrderRecord {
      * Returns whether the record is that of a rejected web order, which exists from rules version 4. It is among the closed web
      * orders, has no id, and has its result code as {@link #CLOSE_CAUSE}.
      */
-    static boolean isRejection(long order) {
+    public static boolean isRejection(long order) {
         return ORDER_ID.get(order) == 0;
     }
 

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * Everything about one account in one market: the position, the lists of its orders, a pending mass cancel and the
- * dead-man timer. The record for market 0 holds only the timer that covers all markets, and the gain offset.
+ * dead-man timer. The record for market 0 holds only the timer that covers all markets.
  */
 public final class PositionRecord {
     public static final Layout LAYOUT = new Layout("position", 128);
@@ -42,12 +42,10 @@ public final class PositionRecord {
 
     private static final Field.Bytes SELL_SIDE_BLOCK = LAYOUT.addBytes("sellSideBlock", 5 * Integer.BYTES);
 
-    public static final Field.Int64 COST = LAYOUT.addInt64("cost");
+    public static final Field.Int64 COST = LAYOUT.startSecondLine().addInt64("cost");
     public static final Field.Int64 FUNDING_INDEX = LAYOUT.addInt64("fundingIndex");
     private static final Field.Int64 BUY_VOID_ORDER_ID = LAYOUT.addInt64("buyVoidOrderId");
     private static final Field.Int64 SELL_VOID_ORDER_ID = LAYOUT.addInt64("sellVoidOrderId");
-    /** The position is in a deleveraging queue if this equals the exchange's ranking number. */
-    public static final Field.Int64 RANKING_NUMBER = LAYOUT.addInt64("rankingNumber");
 
     public static final Field.Int64 RANKING_SCORE = LAYOUT.addInt64("rankingScore");
     /** 0 if the timer is not armed. */
@@ -57,12 +55,8 @@ public final class PositionRecord {
     public static final Field.Int32 UNTRIGGERED_COUNT = LAYOUT.addInt32("untriggeredCount");
     /** What an {@link LegacyClockStep} has done to the dead-man timer. It is 0 outside one. */
     static final Field.Int32 STEP_STATE = LAYOUT.addInt32("stepState");
-
-    /** In the record of market 0: the gain hold for which {@link #GAIN_OFFSET} is valid. */
-    public static final Field.Int64 HOLD_NUMBER = new Field.Int64("holdNumber", RANKING_NUMBER.offset());
-
-    /** In the record of market 0: what the account's fills and payments add to the drift of its present positions. */
-    public static final Field.Int64 GAIN_OFFSET = new Field.Int64("gainOffset", RANKING_SCORE.offset());
+    /** The position is in a deleveraging queue if this equals the exchange's ranking number. */
+    public static final Field.Uint48 RANKING_NUMBER = LAYOUT.addUint48("rankingNumber");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ACCOUNT_ID,
@@ -86,9 +80,13 @@ public final class PositionRecord {
         return position + (long) side * SELL_SIDE_BLOCK.length();
     }
 
-    /** Returns a key below 2^38 that orders positions by account id, and then by market id. */
     public static long getSortKey(long position) {
-        return ACCOUNT_ID.get(position) * (EngineLimits.MAX_MARKET_ID + 1L) + MARKET_ID.get(position);
+        return computeSortKey(ACCOUNT_ID.get(position), MARKET_ID.get(position));
+    }
+
+    /** Returns a key that orders positions by account id, and then by market id. For valid ids it is below 2^38. */
+    public static long computeSortKey(int accountId, int marketId) {
+        return accountId * (EngineLimits.MAX_MARKET_ID + 1L) + marketId;
     }
 
     public static long getOpenLots(long position, int side) {
@@ -119,7 +117,7 @@ public final class PositionRecord {
 
     public static void prefetchBothLines(long position) {
         Prefetcher.touchRecord(position);
-        Prefetcher.touchField(position, RANKING_NUMBER);
+        Prefetcher.touchField(position, BUY_VOID_ORDER_ID);
     }
 
     /** Returns whether the record holds anything that cannot be derived from the orders. */
@@ -130,6 +128,6 @@ public final class PositionRecord {
                 || SELL_VOID_REASON.get(position) != 0
                 || DEAD_MAN_DEADLINE_MS.get(position) != 0
                 || STEP_STATE.get(position) != 0
-                || HOLD_NUMBER.get(position) != 0;
+                || RANKING_NUMBER.get(position) != 0;
     }
 }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.account;
 
+import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -112,10 +113,9 @@ public final class GainHold {
 
     public void addOffset(int accountId, long amount) {
         long offset = getOffset(accountId) + amount;
-        long record = accounts.claimPosition(accountId, 0);
-        accounts.positions.prepareWrite(record);
-        PositionRecord.HOLD_NUMBER.set(record, GlobalRecord.HOLD_NUMBER.get(global));
-        PositionRecord.GAIN_OFFSET.set(record, offset);
+        long record = accounts.claimExtension(accountId);
+        AccountExtensionRecord.HOLD_NUMBER.set(record, GlobalRecord.HOLD_NUMBER.get(global));
+        AccountExtensionRecord.GAIN_OFFSET.set(record, offset);
     }
 
     /** Returns the held gain of an existing account, which is 0 after a loss and outside a hold. */
@@ -182,9 +182,9 @@ public final class GainHold {
     }
 
     private long getOffset(int accountId) {
-        long record = accounts.getPosition(accountId, 0);
-        return PositionRecord.HOLD_NUMBER.get(record) == GlobalRecord.HOLD_NUMBER.get(global)
-                ? PositionRecord.GAIN_OFFSET.get(record)
+        long record = accounts.getExtension(accountId);
+        return AccountExtensionRecord.HOLD_NUMBER.get(record) == GlobalRecord.HOLD_NUMBER.get(global)
+                ? AccountExtensionRecord.GAIN_OFFSET.get(record)
                 : 0;
     }
 

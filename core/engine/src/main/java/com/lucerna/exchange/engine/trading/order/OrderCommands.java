@@ -167,7 +167,7 @@ public final class OrderCommands {
         long hash = mixTerm(0, (long) market.id << Integer.SIZE | (long) triggerKind << Short.SIZE | attributes);
         hash = mixTerm(hash, (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : WireFields.PRICE_TICKS.get(message));
         hash = mixTerm(hash, WireFields.QUANTITY_LOTS.get(message));
-        // A prefetch clears the top byte of the field that stores it.
+
         return mixTerm(mixTerm(hash, triggerPriceTicks), expireTimeMs) >>> Byte.SIZE;
     }
 

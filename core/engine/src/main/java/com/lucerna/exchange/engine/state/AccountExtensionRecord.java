@@ -1,0 +1,17 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+
+/** The fields that few accounts need. The record is created on first use, and is never freed. */
+public final class AccountExtensionRecord {
+    public static final Layout LAYOUT = new Layout("account extension", 64);
+
+    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+    /** The gain hold for which {@link #GAIN_OFFSET} is valid. */
+    public static final Field.Int64 HOLD_NUMBER = LAYOUT.addInt64("holdNumber");
+    /** What the account's fills and payments add to the drift of its present positions. */
+    public static final Field.Int64 GAIN_OFFSET = LAYOUT.addInt64("gainOffset");
+
+    private AccountExtensionRecord() {}
+}
