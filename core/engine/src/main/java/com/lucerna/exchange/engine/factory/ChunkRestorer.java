@@ -16,9 +16,9 @@ final class ChunkRestorer implements EngineRestorer {
 
     private boolean isOpen = true;
 
-    ChunkRestorer(SignatureVerifier verifier, int rulesVersion) {
+    ChunkRestorer(SignatureVerifier verifier, int rulesVersion, int shardCount) {
         this.verifier = verifier;
-        state = new ExchangeState(rulesVersion);
+        state = new ExchangeState(rulesVersion, shardCount);
         loader = new StateLoader(state);
     }
 

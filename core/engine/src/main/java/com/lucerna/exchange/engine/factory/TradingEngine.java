@@ -137,7 +137,7 @@ final class TradingEngine implements Engine {
 
     @Override
     public long getRestingOrderCount() {
-        return state.openOrders.getRestingCount();
+        return state.markets.countRestingOrders();
     }
 
     @Override

@@ -54,8 +54,8 @@ public final class InvariantChecker {
             checkMarginBounds(accountId);
         }
         checkEqual("positionRecordCount", 0, accounts.positions.getRecordCount(), positionRecordCount);
-        checkEqual("openOrderCount", 0, state.openOrders.getOpenCount(), openOrderCount);
-        checkEqual("restingOrderCount", 0, state.openOrders.getRestingCount(), restingOrderCount);
+        checkEqual("openOrderCount", 0, state.markets.countOpenOrders(), openOrderCount);
+        checkEqual("restingOrderCount", 0, state.markets.countRestingOrders(), restingOrderCount);
         StateAudit audit = auditor.createAudit();
         if (!audit.isPassed()) {
             throw new IllegalStateException("the audit failed: violations=" + audit.violations());

@@ -75,7 +75,7 @@ final class OrderLoader implements AutoCloseable {
     void finishOpenOrders() {
         sharedTasks.awaitTasks(0);
         firstIndexes.forEach(this::checkAscendingId);
-        state.openOrders.setOpenCount(orders.getRecordCount());
+
         RecordSorter.reserveBuffer(state.store, orders.getRecordCount());
 
         // The longest tasks come first.
@@ -179,7 +179,8 @@ final class OrderLoader implements AutoCloseable {
             }
         }
         for (int index = firstIndex; index < endIndex; index++) {
-            state.knownOrders.indexOrder(orders.getRecord(index));
+            long order = orders.getRecord(index);
+            state.openOrders.indexOrder(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         }
     }
 

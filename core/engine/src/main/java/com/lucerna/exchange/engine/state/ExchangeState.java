@@ -13,11 +13,9 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    /** For each open order an expiry, a voided side twice, and a trigger or a live-order entry; level pages; timers. */
-    private static final int MAX_TREE_NODE_COUNT = 4 * EngineLimits.MAX_OPEN_ORDERS
-            + EngineLimits.MAX_PRICE_LEVELS
-            + EngineLimits.MAX_POSITIONS
-            + EngineLimits.MAX_SESSIONS;
+    /** For each open order an expiry, a voided side twice, and a deferral; timers. */
+    private static final int MAX_TREE_NODE_COUNT =
+            4 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_POSITIONS + EngineLimits.MAX_SESSIONS;
 
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
 
@@ -32,10 +30,9 @@ public final class ExchangeState {
     public final KnownOrders knownOrders =
             new KnownOrders(store, global, () -> getRules().limitsKnownOrders());
     public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
-    public final OpenOrders openOrders =
-            new OpenOrders(store, knownOrders, lastOrderEvents, accounts, treeNodes, global);
-    public final Markets markets = new Markets(store, knownOrders.table, treeNodes);
-    public final PositionSweeper positionSweeper = new PositionSweeper(accounts, markets);
+    public final OpenOrders openOrders;
+    public final Markets markets;
+    public final PositionSweeper positionSweeper;
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
@@ -46,7 +43,15 @@ public final class ExchangeState {
     private Rules rules;
 
     public ExchangeState(int rulesVersion) {
+        this(rulesVersion, 1);
+    }
+
+    /** Creates a state whose markets form {@code shardCount} {@link MarketState shards}. */
+    public ExchangeState(int rulesVersion, int shardCount) {
         rules = new Rules(rulesVersion);
+        markets = new Markets(store, knownOrders.table, treeNodes, shardCount);
+        openOrders = new OpenOrders(store, knownOrders, lastOrderEvents, accounts, markets, treeNodes, global);
+        positionSweeper = new PositionSweeper(accounts, markets);
     }
 
     /** Returns the version of the rules in force. It selects the state format and the schema version. */

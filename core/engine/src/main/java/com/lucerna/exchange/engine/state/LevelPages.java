@@ -15,7 +15,7 @@ import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
- * The price levels of all books, in pages of 64 adjacent prices. A hash index finds a page, so an order at a price that
+ * The price levels of one shard's books, in pages of 64 adjacent prices. A hash index finds a page, so an order at a price that
  * is in use touches no tree. A level's id is its page's index times 64 plus its slot. All of it is derived state.
  */
 final class LevelPages {
@@ -64,18 +64,30 @@ final class LevelPages {
 
     private long levelCount;
 
-    LevelPages(Store store, Table orders) {
+    /** The memory that all shards use, so that a level id is valid in each. */
+    record Storage(Table pages, Region levels, Region recentPages) {
+        Storage(Store store) {
+            this(
+                    Table.createDerivedTable(store, PAGE, MAX_PAGE_COUNT),
+                    store.createRegion("price levels", ((MAX_PAGE_COUNT + 1L) << SLOT_BITS) * LEVEL_BYTES),
+                    store.createRegion("recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES));
+        }
+
+        long getUnusedLevelBytes(long levelCount) {
+            return (((long) pages.getRecordCount() << SLOT_BITS) - levelCount) * LEVEL_BYTES;
+        }
+    }
+
+    LevelPages(Store store, Table orders, Storage storage) {
         queueSeekIndex = new ListSeekIndex(
                 store, orders, QUEUE, OrderRecord.PRIORITY, OrderRecord.ORDER_ID, EngineLimits.MAX_OPEN_ORDERS);
-        pages = Table.createDerivedTable(store, PAGE, MAX_PAGE_COUNT);
-        levels = store.createRegion("price levels", ((MAX_PAGE_COUNT + 1L) << SLOT_BITS) * LEVEL_BYTES);
+        pages = storage.pages();
+        levels = storage.levels();
         levelsAddress = levels.getAddress();
         pagesAddress = pages.getAddress();
         pageByKey = new HashIndex(store, "level page index", MAX_PAGE_COUNT);
         hashSeed = store.getHashSeed();
-        recentPagesAddress = store.createRegion(
-                        "recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES)
-                .getAddress();
+        recentPagesAddress = storage.recentPages().getAddress();
     }
 
     long getLevel(int levelId) {
@@ -156,12 +168,8 @@ final class LevelPages {
         levelCount += delta;
     }
 
-    long getUnusedLevelBytes() {
-        return (((long) pages.getRecordCount() << SLOT_BITS) - levelCount) * LEVEL_BYTES;
-    }
-
     long getLiveBytes() {
-        return pages.getLiveBytes() + pageByKey.getLiveBytes() + levelCount * LEVEL_BYTES;
+        return pageByKey.getLiveBytes() + levelCount * LEVEL_BYTES;
     }
 
     private int computeHash(long key) {

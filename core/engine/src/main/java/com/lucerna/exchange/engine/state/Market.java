@@ -17,6 +17,8 @@ public final class Market {
     /** The value of one lot at one tick. */
     public final long unit;
 
+    final MarketState shard;
+
     /** The untriggered orders that are deferred, and so in neither trigger index. */
     int deferredOrderCount;
 
@@ -48,19 +50,20 @@ public final class Market {
             long record,
             BookSide bids,
             BookSide asks,
-            Table treeNodes,
+            MarketState shard,
             Table queueNodes,
             MarketSet triggerCandidates) {
         this.triggerCandidates = triggerCandidates;
         this.table = table;
         this.record = record;
+        this.shard = shard;
         this.bids = bids;
         this.asks = asks;
         id = MarketRecord.MARKET_ID.get(record);
         unit = MarketRecord.computeUnit(
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
-        risingTriggers = new SortedIndex(treeNodes);
-        fallingTriggers = new SortedIndex(treeNodes);
+        risingTriggers = new SortedIndex(shard.treeNodes);
+        fallingTriggers = new SortedIndex(shard.treeNodes);
         longQueue = new BinomialHeap(queueNodes);
         shortQueue = new BinomialHeap(queueNodes);
     }

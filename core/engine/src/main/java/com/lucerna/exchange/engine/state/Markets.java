@@ -23,9 +23,14 @@ public final class Markets {
 
     private final Table orders;
     private final long ordersAddress;
-    private final Table treeNodes;
+
     private final Table queueNodes;
+    private final LevelPages.Storage levelStorage;
+    /** By market id modulo their count. */
+    private final MarketState[] shards;
+    /** Those of any shard, for prefetching, which uses only the storage. */
     private final LevelPages levelPages;
+
     private final @Nullable Market[] marketById = new Market[EngineLimits.MAX_MARKET_ID + 1];
     private final Market[] @Nullable [] singletonById = new Market[EngineLimits.MAX_MARKET_ID + 1][];
     private Market[] listedMarkets = {};
@@ -41,13 +46,16 @@ public final class Markets {
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
     private long fundingScheduleStartMs;
 
-    Markets(Store store, Table orders, Table treeNodes) {
+    Markets(Store store, Table orders, Table treeNodes, int shardCount) {
         this.orders = orders;
         ordersAddress = orders.getAddress();
-        this.treeNodes = treeNodes;
+
         table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
         queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
-        levelPages = new LevelPages(store, orders);
+        levelStorage = new LevelPages.Storage(store);
+        shards = new MarketState[shardCount];
+        Arrays.setAll(shards, _ -> new MarketState(store, orders, levelStorage));
+        levelPages = shards[0].levelPages;
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
         marketByLiveTime = new SortedIndex(treeNodes);
         changedMarkets = new MarketSet(store, "changed markets", this::getMarket);
@@ -86,6 +94,35 @@ public final class Markets {
         return listedMarkets.length == 0 ? 0 : listedMarkets[listedMarkets.length - 1].id;
     }
 
+    MarketState getShard(int marketId) {
+        return shards[marketId % shards.length];
+    }
+
+    public int countOpenOrders() {
+        int orderCount = 0;
+        for (MarketState shard : shards) {
+            orderCount += shard.openOrderCount;
+        }
+        return orderCount;
+    }
+
+    /** It is exact between commands. */
+    public int countRestingOrders() {
+        int orderCount = 0;
+        for (MarketState shard : shards) {
+            orderCount += shard.openOrderCount - shard.untriggeredOrderCount;
+        }
+        return orderCount;
+    }
+
+    private long countLevels() {
+        long levelCount = 0;
+        for (MarketState shard : shards) {
+            levelCount += shard.levelPages.getLevelCount();
+        }
+        return levelCount;
+    }
+
     /** Returns all markets for id 0, else the one market, or null if it is not listed. */
     public Market @Nullable [] selectMarkets(int marketId) {
         if (marketId == 0) {
@@ -97,9 +134,10 @@ public final class Markets {
     /** Lists the market of a record whose id, tick size and lot size are set. */
     public Market addMarket(long record) {
         int marketId = MarketRecord.MARKET_ID.get(record);
-        BookSide bids = new BookSide(marketId, Sides.BUY, levelPages, orders, treeNodes);
-        BookSide asks = new BookSide(marketId, Sides.SELL, levelPages, orders, treeNodes);
-        Market market = new Market(table, record, bids, asks, treeNodes, queueNodes, triggerCandidates);
+        MarketState shard = getShard(marketId);
+        BookSide bids = new BookSide(marketId, Sides.BUY, shard.levelPages, orders, shard.treeNodes);
+        BookSide asks = new BookSide(marketId, Sides.SELL, shard.levelPages, orders, shard.treeNodes);
+        Market market = new Market(table, record, bids, asks, shard, queueNodes, triggerCandidates);
         marketById[marketId] = market;
         singletonById[marketId] = new Market[] {market};
         listedMarkets = Arrays.stream(marketById).filter(Objects::nonNull).toArray(Market[]::new);
@@ -209,12 +247,12 @@ public final class Markets {
 
     /** Returns whether an order at this price would need a new level while the books have no room for one. */
     public boolean exceedsLevelLimit(BookSide book, int priceTicks) {
-        return levelPages.getLevelCount() >= EngineLimits.MAX_PRICE_LEVELS
+        return countLevels() >= EngineLimits.MAX_PRICE_LEVELS
                 && book.findFirstOrder(book.findLevelId(priceTicks)) == Table.NO_RECORD;
     }
 
     public boolean areSharedLevelsUsed() {
-        return levelPages.getLevelCount() >= EngineLimits.MAX_SHARED_PRICE_LEVELS;
+        return countLevels() >= EngineLimits.MAX_SHARED_PRICE_LEVELS;
     }
 
     /** Prefetches the cache line of a level of any book. */
@@ -279,11 +317,17 @@ public final class Markets {
     }
 
     long getUnusedLevelBytes() {
-        return levelPages.getUnusedLevelBytes();
+        return levelStorage.getUnusedLevelBytes(countLevels());
     }
 
     long getLiveBytes() {
-        return table.getLiveBytes() + queueNodes.getLiveBytes() + levelPages.getLiveBytes();
+        long byteCount = table.getLiveBytes()
+                + queueNodes.getLiveBytes()
+                + levelStorage.pages().getLiveBytes();
+        for (MarketState shard : shards) {
+            byteCount += shard.getLiveBytes();
+        }
+        return byteCount;
     }
 
     /** Centers every envelope, not only the one that was left, so that a drift of all markets invalidates once. */

@@ -4,7 +4,6 @@ import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.memory.ListSeekIndex;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
@@ -25,6 +24,7 @@ public final class OpenOrders {
     private final long positionsAddress;
     private final long accountsAddress;
     private final Accounts accounts;
+    private final Markets markets;
     private final SortedIndex orderByExpiry;
     /** The key is (account id, 2 * market id + side), and the value the position. */
     private final SortedIndex voidedSides;
@@ -34,23 +34,19 @@ public final class OpenOrders {
     /** The key is (retry round, order id). */
     private final SortedIndex deferredTriggers;
 
-    /** The list id is the address of the side block. */
-    private final ListSeekIndex sideSeekIndex;
-
-    private int openCount;
-    private int untriggeredCount;
-
     OpenOrders(
             Store store,
             KnownOrders knownOrders,
             LastOrderEvents lastEvents,
             Accounts accounts,
+            Markets markets,
             Table treeNodes,
             long global) {
         this.global = global;
         this.lastEvents = lastEvents;
         this.knownOrders = knownOrders;
         this.accounts = accounts;
+        this.markets = markets;
         orders = knownOrders.table;
         orderById = knownOrders.orderById;
         ordersAddress = orders.getAddress();
@@ -60,22 +56,6 @@ public final class OpenOrders {
         voidedSides = new SortedIndex(treeNodes);
         voidedSidesByMarket = new SortedIndex(treeNodes);
         deferredTriggers = new SortedIndex(treeNodes);
-        sideSeekIndex = new ListSeekIndex(
-                store,
-                orders,
-                PositionRecord.ORDERS,
-                OrderRecord.ORDER_ID,
-                OrderRecord.ORDER_ID,
-                EngineLimits.MAX_OPEN_ORDERS);
-    }
-
-    public int getOpenCount() {
-        return openCount;
-    }
-
-    /** It is exact between commands. */
-    public int getRestingCount() {
-        return openCount - untriggeredCount;
     }
 
     public long getPosition(long order) {
@@ -89,7 +69,9 @@ public final class OpenOrders {
     /** Returns the first open order of a position's side with an id above {@code orderId}, or no record. */
     public long findOrderAfter(long position, int side, long orderId) {
         long sideBlock = PositionRecord.getSideBlock(position, side);
-        return sideSeekIndex.findFirstAbove(sideBlock, sideBlock, orderId);
+        return markets.getShard(PositionRecord.MARKET_ID.get(position))
+                .sideSeekIndex
+                .findFirstAbove(sideBlock, sideBlock, orderId);
     }
 
     /** Returns whether a mass cancel has covered an open order. */
@@ -193,26 +175,26 @@ public final class OpenOrders {
     /** Opens a writable order that has the highest id of its position. Its condition, if any, must be set. */
     public void openOrder(long order, Market market, int status) {
         OrderRecord.setStatus(order, status);
-        knownOrders.indexOrder(order);
-        linkOrder(order);
-        openCount++;
+        indexOrder(order, market);
+        linkOrder(order, market);
         if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
             indexCondition(order, market);
         }
     }
 
     /** The part of {@link #openOrder} that concerns the position and the account. */
-    public void linkOrder(long order) {
+    public void linkOrder(long order, Market market) {
         long sideBlock = getSideBlock(order);
         PositionRecord.ORDERS.appendRecord(ordersAddress, sideBlock, order);
-        sideSeekIndex.addRecord(sideBlock, order);
+        market.shard.sideSeekIndex.addRecord(sideBlock, order);
         PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, isVoided(order) ? 0 : 1);
         AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), 1);
     }
 
-    /** For a restore, which links the orders of different accounts concurrently. */
-    public void setOpenCount(int orderCount) {
-        openCount = orderCount;
+    /** The part of {@link #openOrder} that concerns the id indexes and the count. */
+    public void indexOrder(long order, Market market) {
+        knownOrders.indexOrder(order);
+        market.shard.openOrderCount++;
     }
 
     /** The part of {@link #openOrder} that concerns the condition. */
@@ -265,7 +247,7 @@ public final class OpenOrders {
     }
 
     private void indexTrigger(long order, Market market) {
-        untriggeredCount++;
+        market.shard.untriggeredOrderCount++;
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
@@ -277,7 +259,7 @@ public final class OpenOrders {
     }
 
     private void unindexTrigger(long order, Market market) {
-        untriggeredCount--;
+        market.shard.untriggeredOrderCount--;
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             getTriggers(order, market).removeEntry(getTriggerKey(order), orderId);
@@ -438,9 +420,9 @@ public final class OpenOrders {
         }
         long sideBlock = getSideBlock(order);
         PositionRecord.ORDERS.removeRecord(ordersAddress, sideBlock, order);
-        sideSeekIndex.removeRecord(sideBlock, order);
+        market.shard.sideSeekIndex.removeRecord(sideBlock, order);
         AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), -1);
-        openCount--;
+        market.shard.openOrderCount--;
         if (isVoided(order)) {
             endMassCancelIfDone(getPosition(order), OrderRecord.getSide(order));
         } else {

@@ -20,10 +20,19 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Adapts the production {@link Engine}, and can replace it by one that is restored from its snapshot. */
 public final class ProductionExecutor implements BatchExecutor {
+    static {
+        // Each thread of a differential run holds three engines.
+        Engines.reduceCapacity();
+    }
+
+    /** Successive restores cycle through the shard counts up to this. */
+    private static final int MAX_SHARD_COUNT = 3;
+
     private final SignatureVerifier verifier;
     private final OutputBuffer output = new OutputBuffer(1024);
     private final MutableDirectBuffer scratch = new ExpandableArrayBuffer();
     private Engine engine;
+    private int restoreCount;
 
     public ProductionExecutor(Genesis genesis, SignatureVerifier verifier) {
         this.verifier = verifier;
@@ -71,7 +80,8 @@ public final class ProductionExecutor implements BatchExecutor {
     public List<byte[]> restoreFromSnapshot(int threadCount) {
         List<byte[]> chunks = encodeChunks(engine.freeze());
         try (ScheduledExecutorService threads = Executors.newScheduledThreadPool(threadCount);
-                EngineRestorer restorer = Engines.startRestore(verifier, engine.getRulesVersion())) {
+                EngineRestorer restorer = Engines.startRestore(
+                        verifier, engine.getRulesVersion(), 1 + restoreCount++ % MAX_SHARD_COUNT)) {
             for (int count = 0; count < threadCount; count++) {
                 var _ = threads.scheduleWithFixedDelay(restorer::maintainMemory, 0, 1, TimeUnit.NANOSECONDS);
             }

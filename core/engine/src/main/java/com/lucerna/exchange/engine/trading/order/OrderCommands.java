@@ -330,7 +330,7 @@ public final class OrderCommands {
         }
         int maxOpenOrders = getMaxOpenOrders(account);
         boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account) >= maxOpenOrders
-                || openOrders.getOpenCount() >= EngineLimits.MAX_OPEN_ORDERS;
+                || markets.countOpenOrders() >= EngineLimits.MAX_OPEN_ORDERS;
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
                 || knownOrders.isFull()
                 || ((attributes & OrderRecord.FROM_WEB_API) != 0

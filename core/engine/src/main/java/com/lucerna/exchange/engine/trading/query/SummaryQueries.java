@@ -119,7 +119,7 @@ final class SummaryQueries {
                 .maxAccountId(accounts.getMaxAccountId())
                 .maxKeyId(state.sessions.getMaxKeyId())
                 .sessionCount(state.sessions.getSessionCount())
-                .restingOrderCount(state.openOrders.getRestingCount())
+                .restingOrderCount(state.markets.countRestingOrders())
                 .stateBytes(state.getLiveBytes())
                 .depositCursor(GlobalRecord.DEPOSIT_CURSOR.get(global))
                 .depositedTotal(GlobalRecord.DEPOSITED_TOTAL.get(global))
