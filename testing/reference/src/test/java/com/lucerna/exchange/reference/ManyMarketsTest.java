@@ -39,6 +39,7 @@ final class ManyMarketsTest {
     @Test
     void positionsStopAtTheNotionalLimitAndTheirSumsFitAtTheHighestPrices() {
         try (var driver = createExchange(new ComparingExecutor(7), listIds(258))) {
+            placeOrder(driver, BUYER, 258, Side.BUY, 1);
             placeOrders(driver, SELLER, listIds(256), Side.SELL, MAX_LOTS);
             placeOrders(driver, BUYER, listIds(256), Side.BUY, MAX_LOTS);
             driver.createTrader(2, 1L << 40);
@@ -46,7 +47,7 @@ final class ManyMarketsTest {
             assertThat(placeOrder(driver, BUYER, 257, Side.BUY, 1).filledLots())
                     .as("as taker")
                     .isZero();
-            placeOrder(driver, BUYER, 258, Side.BUY, 1);
+
             assertThat(placeOrder(driver, 2, 258, Side.SELL, 1).filledLots())
                     .as("as maker")
                     .isZero();

@@ -258,6 +258,8 @@ public final class MarginCalculator {
         long spareEquity = minEquity - maxLoss - 2 * (AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newMargin);
         return spareEquity >= 0
                 && minEquity <= MAX_BOUND_ERROR / 2
+                && AccountRecord.MAX_GROSS_NOTIONAL.get(account)
+                        <= EngineLimits.MAX_ACCOUNT_NOTIONAL - EngineLimits.MAX_NOTIONAL
                 && (markets.areAllLive(state.getSteadyMs())
                         || (market.isLive(state.getSteadyMs()) && computeNonLiveNotional(account) == 0));
     }
