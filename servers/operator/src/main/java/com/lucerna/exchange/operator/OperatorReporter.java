@@ -226,7 +226,7 @@ final class OperatorReporter {
     private void addPruningAlarms(List<String> alarms) {
         if (consensus.restorer.isAwaitingLog() && consensus.logSpace.isExhausted()) {
             alarms.add(
-                    "The full log has entries that no archive has, so no snapshot replaces it. Start the archive, or run '"
+                    "The full log has entries that no archive has, so no snapshot replaces it. Start the archive. Only if its disk is lost for good, run '"
                             + ArchivePin.DECLARATION_COMMAND + "'.");
         }
         if (raft.isRecovered()) {
