@@ -1,5 +1,7 @@
 # The archive pin
 
+[Replication slots](replication-slots.md) have replaced this mechanism.
+
 Eleven bugs in a row came from the rule that operators keep their log for the archives. Most fixes had added a special case, so this is a review of the whole.
 
 ## The invariant

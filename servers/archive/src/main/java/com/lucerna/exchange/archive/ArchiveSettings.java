@@ -8,7 +8,7 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param retentionDays the age after which the log, snapshots and history may be deleted; 0 keeps everything
  * @param snapshotIntervalS the log time between two stored snapshots, which bounds the replay at a start
  * @param downloadMibPerSecond the rate at which a snapshot is fetched from an operator
- * @param holeTimeoutMs the wait for unreachable operators before the copy continues after released entries, which are fetched later
+ * @param holeTimeoutMs the wait for unreachable operators before the copy continues after the entries that the others lack
  */
 public record ArchiveSettings(int retentionDays, int snapshotIntervalS, int downloadMibPerSecond, int holeTimeoutMs) {
     public static final ArchiveSettings DEFAULTS = new ArchiveSettings(0, 1800, 24, 30_000);

@@ -7,6 +7,7 @@ import com.lucerna.exchange.archive.history.HistoryReader;
 import com.lucerna.exchange.archive.index.IndexCheckpoints;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.HoleWriter;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.archive.replay.StartState;
 import com.lucerna.exchange.client.history.AccountEvent;
@@ -222,6 +223,18 @@ final class ArchivedHistory implements AutoCloseable {
             timeNs += 20_000_000;
             indexer.doWork();
         }
+        waitUntilIndexed();
+    }
+
+    /** Inserts the missing entries after {@code afterPosition} through {@code lastPosition}, and indexes them. */
+    void fillHole(int afterPosition, int lastPosition) throws IOException {
+        var holeWriter = new HoleWriter(log);
+        for (LogEntry entry : entries.subList(afterPosition, lastPosition)) {
+            holeWriter.appendEntry(entry);
+        }
+        holeWriter.commitEntries();
+        log.setSearchedPosition(log.getLastPosition());
+        indexer.doWork();
         waitUntilIndexed();
     }
 

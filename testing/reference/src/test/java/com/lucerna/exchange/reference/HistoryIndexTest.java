@@ -16,6 +16,7 @@ import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.LedgerEntry;
 import com.lucerna.exchange.client.history.PublicTrade;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.FillKind;
@@ -250,6 +251,29 @@ final class HistoryIndexTest {
             assertThat(history.readPage(0, HistoryQuery.TRADES).gaps())
                     .containsExactly(new HistoryPage.Gap(0, history.getTimeMs(150)));
             history.listAccountIds().forEach(accountId -> checkLedger(history, accountId));
+        }
+    }
+
+    @ParameterizedTest(name = "isGapInIndexCheckpoint={0}")
+    @ValueSource(booleans = {false, true})
+    void coversAHoleThatIsFilledLater(boolean isGapInIndexCheckpoint) throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT, RulesVersion.CURRENT - 1)) {
+            history.archiveEntries(0, 100);
+            history.archiveEntries(200, history.getEntryCount());
+            history.writer.startSync();
+            history.store.flushRows();
+            if (isGapInIndexCheckpoint) {
+                history.store.saveCheckpoint(history.getTimeMs(200));
+            }
+        }
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.statePositions.addAll(List.of(0L, 200L));
+            history.restartIndexer();
+            assertThat(history.readPage(0, HistoryQuery.TRADES).gaps()).hasSize(1);
+
+            history.fillHole(100, 200);
+
+            checkWholeHistory(history);
         }
     }
 

@@ -80,6 +80,7 @@ final class BackupBuilder {
                     }
                 });
 
+        HistoryCopier.copyArchiveWatermark(source, target);
         return DataLocation.locateBackup(directory, generation);
     }
 

@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -111,6 +112,11 @@ final class ContinuedHistory implements ReplaySource {
     @Override
     public Optional<String> findDamage() {
         return Optional.empty();
+    }
+
+    @Override
+    public ArchiveWatermark loadArchiveWatermark() {
+        return backup.loadArchiveWatermark().expectArchive();
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.lucerna.exchange.replay;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.legacy.WatermarkFile;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.storage.LogSettings;
@@ -64,6 +65,12 @@ final class HistoryCopier {
                         addedEntry.getLength());
             }
         });
+        copyArchiveWatermark(history, target);
+    }
+
+    /** Released rules log no watermark, and without one an operator that has no archive's file would prune at once. */
+    static void copyArchiveWatermark(ReplaySource source, DataLocation target) {
+        new WatermarkFile(target.logDirectory()).saveWatermark(source.loadArchiveWatermark());
     }
 
     /** Creates an intact log that starts after {@code start}. */

@@ -5,9 +5,11 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.operator.legacy.WatermarkFile;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.storage.OfflineLogReader;
@@ -133,6 +135,11 @@ final class RecordedHistory implements ReplaySource {
     @Override
     public RestoredEpoch loadStartState() {
         return startSnapshot == null ? ReplaySource.createGenesis(deployment, cluster) : startSnapshot.loadState();
+    }
+
+    @Override
+    public ArchiveWatermark loadArchiveWatermark() {
+        return new WatermarkFile(location.logDirectory()).loadWatermark();
     }
 
     @Override

@@ -11,6 +11,7 @@ import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterChunk;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.Collections;
@@ -87,6 +88,9 @@ public interface ReplaySource extends AutoCloseable {
 
     /** Describes why the entries end before the source's last one. */
     Optional<String> findDamage();
+
+    /** Returns the watermark that this source has outside its log. */
+    ArchiveWatermark loadArchiveWatermark();
 
     @Override
     void close();

@@ -13,9 +13,11 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.legacy.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.HandoffPhase;
@@ -267,6 +269,20 @@ class RestoreTest {
             return Files.readAllBytes(segment)[47] != 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void keepsWhatTheArchivesHaveCovered() {
+        var watermark = ArchiveWatermark.INITIAL.expectArchive().advanceTo(2, 0);
+        new WatermarkFile(source.logDirectory()).saveWatermark(watermark);
+
+        restoreOperators(exchange.deployment);
+
+        assertThat(new WatermarkFile(source.logDirectory()).loadWatermark()).isEqualTo(watermark);
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            DataLocation backup = exchange.buildBackup(history, exchange.certifyEpoch(4), directory.resolve("backup"));
+            assertThat(new WatermarkFile(backup.logDirectory()).loadWatermark()).isEqualTo(watermark);
         }
     }
 

@@ -10,11 +10,12 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import com.lucerna.exchange.replay.LogTail;
 import com.lucerna.exchange.replay.ReplaySource;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import java.nio.file.Path;
-import java.security.Provider;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -140,6 +141,15 @@ public final class ArchiveSource implements ReplaySource {
         return log.listHoles().stream()
                 .filter(hole -> hole.firstPosition() > start.position())
                 .findFirst();
+    }
+
+    @Override
+    public ArchiveWatermark loadArchiveWatermark() {
+        long startPosition = log.listRanges().stream()
+                .mapToLong(LogRange::firstPosition)
+                .findFirst()
+                .orElse(1);
+        return new ArchiveWatermark(ArchiveMode.EXPECTED, startPosition, log.getLastPosition(), log.getLastTimeMs());
     }
 
     @Override

@@ -81,7 +81,7 @@ final class EntryMerger {
     }
 
     /** Returns whether the cluster may have replaced archived entries. */
-    boolean mayHaveFork() {
+    private boolean mayHaveFork() {
         return conflictPosition != 0 || unconfirmedPosition >= 0 || history.isReplaced();
     }
 

@@ -153,7 +153,7 @@ public final class LogCopier implements Agent {
             nextSyncNs = nowNs + SYNC_INTERVAL_NS;
             writer.startSync();
             maintainSources(nowNs);
-            comparedPosition = merger.getComparedPosition();
+            comparedPosition = isLastEntryVerified() ? merger.getArchivedPosition() : merger.getComparedPosition();
             if (comparedPosition > 0) {
                 filler.fillHoles(sources.values(), clusters.listOtherArchives());
             }
@@ -167,8 +167,12 @@ public final class LogCopier implements Agent {
 
     /** The cluster before the present one is told too, because it raises an alarm until its last entry is archived. */
     private void maintainSources(long nowNs) {
+        List<LogRange> ranges = log.listRanges();
+        // Any earlier cluster may be the one that keeps the entries of an unreleased hole.
+        boolean hasUnreleasedHole = ranges.size() > 1 && ranges.getLast().firstPosition() > getOwedPosition();
         Set<SourceKey> keys = new LinkedHashSet<>();
-        for (ClusterDescription cluster : clusters.listClustersFrom(clusters.getSourceGeneration(lastGeneration))) {
+        for (ClusterDescription cluster :
+                clusters.listClustersFrom(hasUnreleasedHole ? 0 : clusters.getSourceGeneration(lastGeneration))) {
             cluster.members().forEach(member -> keys.add(new SourceKey(cluster.generation(), member)));
         }
         keys.forEach(key -> sources.computeIfAbsent(
@@ -180,7 +184,6 @@ public final class LogCopier implements Agent {
             }
             return isObsolete;
         });
-        List<LogRange> ranges = log.listRanges();
         long firstPosition = ranges.isEmpty() ? 0 : expiredPrefix.getOwedStart(ranges.getFirst());
         long continuousPosition = ranges.isEmpty() ? 0 : expiredPrefix.getOwedStart(ranges.getLast());
         updateFirstGeneration(firstPosition > 1 ? firstPosition : 0);
@@ -195,6 +198,22 @@ public final class LogCopier implements Agent {
                     log.getLastTimeMs(),
                     firstGeneration);
         }
+    }
+
+    /** A full log may never export another entry to compare. */
+    private boolean isLastEntryVerified() {
+        return sources.values().stream()
+                .anyMatch(each ->
+                        each.verifiedPosition == log.getLastPosition() && each.verifiedTimeMs == log.getLastTimeMs());
+    }
+
+    /** Returns the first position that the operators keep for the archives. */
+    private long getOwedPosition() {
+        return sources.values().stream()
+                .filter(each -> each.verifiedPosition > 0)
+                .mapToLong(each -> each.owedPosition)
+                .max()
+                .orElse(0);
     }
 
     private void updateFirstGeneration(long position) {
@@ -268,14 +287,8 @@ public final class LogCopier implements Agent {
             startStream(best, startPosition, nowNs);
             return;
         }
-        long owedPosition =
-                candidates.stream().mapToLong(each -> each.owedPosition).max().orElseThrow();
-        // An unreachable operator keeps an unreleased entry, so no timeout skips it. Releases before b9a7f895 report
-        // none.
-        boolean isNextEntryKept =
-                owedPosition > 1 && owedPosition <= log.getLastPosition() + 1 && !merger.mayHaveFork();
-        isHoleTimeoutExpired |= !isNextEntryKept
-                && nowNs - lastSourceNs > (log.getLastPosition() == 0 ? FIRST_START_TIMEOUT_NS : holeTimeoutNs);
+        isHoleTimeoutExpired |=
+                nowNs - lastSourceNs > (log.getLastPosition() == 0 ? FIRST_START_TIMEOUT_NS : holeTimeoutNs);
         boolean isEveryOperatorReachable = sources.values().stream()
                 .allMatch(each -> each.verifiedPosition > 0 || each.getGeneration() < lastGeneration);
         if (isHoleTimeoutExpired || (isEveryOperatorReachable && confirmedStart.isPresent())) {
@@ -283,7 +296,7 @@ public final class LogCopier implements Agent {
             merger.skipPrunedPosition(
                     merger.getStartPosition(candidates.getFirst().verifiedPosition),
                     certificate == null ? 0 : certificate.checkpoint().inputPosition(),
-                    owedPosition);
+                    getOwedPosition());
         }
     }
 

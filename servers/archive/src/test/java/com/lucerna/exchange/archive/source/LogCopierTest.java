@@ -199,22 +199,10 @@ class LogCopierTest {
         }
     }
 
-    @Test
-    void skipsNoEntryThatAnUnreachableOperatorKeepsForIt() throws IOException {
-        owedPosition = ARCHIVED_POSITION + 1;
-        completePort = getPeerPort(1, 0);
-        unreachablePort = completePort;
-        try (var archive = new LaggingArchive(15)) {
-            archive.runForMs(120_000);
-            assertThat(archive.log.getLastPosition()).isEqualTo(ARCHIVED_POSITION);
-
-            unreachablePort = 0;
-            assertThat(archive.runForMs(15_000)).isEmpty();
-        }
-    }
-
-    @Test
-    void fillsAHoleFromAnOperatorThatReturns() throws IOException {
+    @ParameterizedTest(name = "owedPosition={0}")
+    @ValueSource(longs = {0, 11, 15})
+    void fillsAHoleFromAnOperatorThatReturns(long firstOwedPosition) throws IOException {
+        owedPosition = firstOwedPosition;
         completePort = getPeerPort(1, 0);
         unreachablePort = completePort;
         try (var archive = new LaggingArchive(12)) {
@@ -254,7 +242,7 @@ class LogCopierTest {
     void copiesADamagedBlockAgainOrKeepsTheBlocksAfterIt(long pruned, int missingCount) throws IOException {
         Path logDirectory = Files.createDirectory(directory.resolve("log"));
         try (var writer = new LogWriter(new ArchivedLog(logDirectory), Long.MAX_VALUE, Runnable::run)) {
-            TestEntries.appendEntries(writer, 1, 19);
+            TestEntries.appendEntries(writer, 1, LAST_POSITION);
             writer.startSync();
         }
         byte[] content = Files.readAllBytes(logDirectory.resolve("open.log"));
