@@ -14,7 +14,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
 | [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
-| [kb05](bugs/kb05-reused-and-late-ids.md) | open | A reused client order id is taken for a retry, and a late retry for a new order |
+| [kb05](bugs/kb05-reused-and-late-ids.md) | fixed | A reused client order id is taken for a retry, and a late retry for a new order |
 | [kb07-cancel-symbol](bugs/kb07-cancel-symbol-key-without-read-scope.md) | open | A cancel can ignore its symbol |
 | [kb08](bugs/kb08-orders-after-mass-cancel.md) | open | Mass-cancelled orders are still read, and other orders are rejected against them |
 | [kb14-cut-in-upgrade-from-a-release](bugs/kb14-cut-in-upgrade-from-a-release.md) | open | A cut after `COMMIT` stops an upgrade from a released version |

@@ -59,3 +59,18 @@ engine was not measured, because the machine was loaded.
 
 Two scenario tests passed the retention with one jump of 10 s, which is now an outage; they take ten steps of 1 s and assert the
 same. The test of the cap runs under rules version 2, beside a new one that nothing is forgotten early under version 3.
+
+## One idempotency table
+
+Three mechanisms recognized a retry: a closed order without an id for a rejection, a comparison of twelve fields after a second read, and
+a cache of unknown outcomes in each gateway. The comparison used the order's present terms, so the retry of an amended order was -4116.
+
+| Option | Verdict |
+| --- | --- |
+| A hash in the order's record | Rejections would still need their own mechanism |
+| One entry for each client order id | A second rejection with other terms would replace the first, whose delayed attempt could then execute |
+| An entry for each hash of the whole message, for 10 minutes | Chosen. It names no field, so it cannot omit one. An entry takes 64 bytes |
+
+The result code stays `DUPLICATE_CLIENT_ORDER_ID`, with a new flag, so released gateways work as before. Without that flag, as under
+earlier rules, a new gateway answers -4116: true, and never a second execution or a false success. Keeping the comparison for those
+rules was the alternative. Without the cache, a retry that meets no majority is refused at the first gateway as it was at all others.

@@ -1,6 +1,8 @@
 # kb05: a reused client order id is taken for a retry, and a late retry for a new order
 
-State: open.
+State: fixed.
+
+The reply to a retry now has `isRetry`. A finite retention is inherent, and the guarantees state it.
 
 This was a documented limit, and an independent model tester showed both halves on real processes.
 

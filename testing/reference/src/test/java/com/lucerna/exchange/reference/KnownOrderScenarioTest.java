@@ -2,15 +2,20 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Inputs;
+import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.Queries;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,6 +71,70 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
         assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(placeFillOrKill(2)).isEqualTo(ResultCode.OK);
         assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+    }
+
+    @Test
+    void retryOfAnAmendedOrderHasItsOriginalTerms() {
+        createAmpleTraders(A);
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        ResultDecoder placed = placeBid(5, 99);
+        assertThat(placed.isRetry()).isEqualTo(Flag.NO);
+        driver.sendCommand(A, Commands.encodeAmend(0, CLIENT_ORDER_ID, 7, convertToTicks(98)));
+
+        ResultDecoder retry = placeBid(5, 99);
+        assertThat(retry.isRetry()).isEqualTo(Flag.YES);
+        assertThat(retry.orderId()).isEqualTo(placed.orderId());
+        assertThat(retry.remainingLots()).isEqualTo(7);
+        assertThat(placeBid(7, 98).isRetry()).isEqualTo(Flag.NO);
+    }
+
+    @Test
+    void requestThatDiffersInAnyBitIsNoRetry() {
+        createAmpleTraders(A, B);
+        List.of(A, B).forEach(keyId -> driver.logInKey(keyId, Limits.FIRST_WEB_SLOT, false));
+        OrderRequest order = createOrder(Side.BUY, 1, 101);
+        order.clientOrderId = CLIENT_ORDER_ID;
+        order.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+        order.triggerPriceTicks = convertToTicks(101);
+        EncodedMessage request = order.encodeCommand();
+        assertThat(driver.sendCommand(A, request).code()).isEqualTo(ResultCode.OK);
+        for (int bitIndex = 0; bitIndex < request.getLength() * Byte.SIZE; bitIndex++) {
+            byte[] bytes = request.toByteArray();
+            bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            assertThat(driver.sendCommand(A, new EncodedMessage(bytes)).isRetry())
+                    .as("bitIndex=%d", bitIndex)
+                    .isEqualTo(Flag.NO);
+        }
+        assertThat(driver.sendCommand(A, request).isRetry()).isEqualTo(Flag.YES);
+        assertThat(driver.sendCommand(B, request).code()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void requestForAnOpenOrderIsADuplicateAfterTenMinutes() {
+        createAmpleTraders(A);
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        placeBid(5, 99);
+        IntStream.range(0, 599).forEach(_ -> driver.advanceTime(1_000));
+        assertThat(placeBid(5, 99).isRetry()).isEqualTo(Flag.YES);
+        driver.advanceTime(1_000);
+        ResultDecoder late = placeBid(5, 99);
+        assertThat(late.code()).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+        assertThat(late.isRetry()).isEqualTo(Flag.NO);
+    }
+
+    @Test
+    void attemptsFromBeforeAHandoffExecuteAtMostOnce() {
+        executor.setRulesVersion(RulesVersion.V4);
+        rejectWebOrderAndOfferItsFill();
+        assertThat(placeImmediateOrder(A, "blue")).isEqualTo(ResultCode.OK);
+
+        executor.setRulesVersion(RulesVersion.V5);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeImmediateOrder(A, "blue")).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+        assertThat(placeImmediateOrder(A, "green")).isEqualTo(ResultCode.OK);
+
+        executor.setRulesVersion(RulesVersion.V4);
+        assertThat(placeImmediateOrder(A, "green")).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
     }
 
     @Test
@@ -212,6 +281,10 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
             driver.sendCommand(A, Commands.encodeAmend(0, CLIENT_ORDER_ID, --lots, 0));
             assertThat(queryOrders().next().updateTimeMs()).isEqualTo(createTimeMs + ageMs);
         }
+    }
+
+    private ResultDecoder placeBid(long lots, double price) {
+        return placeOrder(A, Side.BUY, lots, price, order -> order.clientOrderId = CLIENT_ORDER_ID);
     }
 
     private void reachRejectionLimit() {

@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
@@ -26,6 +27,7 @@ enum Section {
     OPEN_ORDER(8, OrderRecord.LAYOUT, OrderRecord.OPEN_CODEC),
     CLOSED_ORDER(9, OrderRecord.LAYOUT, OrderRecord.CLOSED_CODEC),
     ORDER_CONDITION(10, ConditionRecord.LAYOUT, ConditionRecord.CODEC),
+    IDEMPOTENCY(12, IdempotencyRecord.LAYOUT, IdempotencyRecord.CODEC),
     /** One chunk without records, which shows that none is missing at the end. */
     END(11, new Layout("end", 32), new RecordCodec(List.of()));
 

@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -39,6 +40,9 @@ public final class StateEncoder implements FrozenState {
     private final IdSet accountIds;
     private final IdSet keyIds;
     private final List<KnownOrders.ClosedList> closedLists;
+    private final FrozenTable idempotency;
+    private final int oldestEntryIndex;
+    private final int entryCount;
     private final int formatVersion;
 
     // Created by the walking thread.
@@ -65,6 +69,9 @@ public final class StateEncoder implements FrozenState {
         conditions = state.knownOrders.conditions.freezeTable(viewPosition);
         accountIds = state.accounts.ids;
         keyIds = state.sessions.keyIds;
+        idempotency = state.idempotency.table.freezeTable(viewPosition);
+        oldestEntryIndex = state.idempotency.getOldestIndex();
+        entryCount = state.idempotency.table.getRecordCount();
         closedLists = state.knownOrders.describeClosedLists();
         formatVersion = ChunkBuffer.getFormatVersion(state.getRulesVersion());
     }
@@ -160,6 +167,8 @@ public final class StateEncoder implements FrozenState {
                         conditions.recordBytes(),
                         condition -> selectKey(
                                 ConditionRecord.hasEncodedState(condition), ConditionRecord.ORDER_ID.get(condition)));
+            case IDEMPOTENCY ->
+                new LinkedRecordSource(idempotency, IdempotencyRecord.NEXT).startList(oldestEntryIndex, entryCount);
             case END -> _ -> false;
         };
     }

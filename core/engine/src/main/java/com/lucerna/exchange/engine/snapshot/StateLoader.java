@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -29,7 +30,7 @@ public final class StateLoader implements AutoCloseable {
     private final SharedTasks sharedTasks = new SharedTasks();
     private final OrderLoader orderLoader;
     private int nextChunkIndex;
-    private int lastSectionId;
+    private Section lastSection = Section.EXCHANGE;
 
     public StateLoader(ExchangeState state) {
         this.state = state;
@@ -40,14 +41,14 @@ public final class StateLoader implements AutoCloseable {
     public void loadChunk(DirectBuffer chunk, int offset, int length) {
         Section section = buffer.loadChunk(chunk, offset, length);
         boolean isInOrder = ChunkBuffer.CHUNK_INDEX.get(buffer.header) == nextChunkIndex
-                && section.id >= lastSectionId
-                && lastSectionId != Section.END.id
+                && section.compareTo(lastSection) >= 0
+                && lastSection != Section.END
                 && (section == Section.EXCHANGE) == (nextChunkIndex == 0);
         if (!isInOrder) {
             throw buffer.createException(
                     "it is out of order: section=" + section + " expectedChunkIndex=" + nextChunkIndex);
         }
-        if (section.id > Section.OPEN_ORDER.id && lastSectionId <= Section.OPEN_ORDER.id) {
+        if (section.compareTo(Section.OPEN_ORDER) > 0 && lastSection.compareTo(Section.OPEN_ORDER) <= 0) {
             orderLoader.finishOpenOrders();
         }
         if (section == Section.OPEN_ORDER) {
@@ -59,12 +60,12 @@ public final class StateLoader implements AutoCloseable {
             buffer.checkFullyDecoded();
         }
         nextChunkIndex++;
-        lastSectionId = section.id;
+        lastSection = section;
     }
 
     /** Checks that the last chunk was loaded. */
     public void finishLoading() {
-        if (lastSectionId != Section.END.id) {
+        if (lastSection != Section.END) {
             throw new StateFormatException("the snapshot is incomplete: chunkIndex=" + nextChunkIndex + " is missing");
         }
     }
@@ -91,6 +92,7 @@ public final class StateLoader implements AutoCloseable {
             case RESULT -> loadResult(buffer.decodeRecord());
             case CLOSED_ORDER -> orderLoader.loadClosedOrder();
             case ORDER_CONDITION -> orderLoader.loadCondition(buffer.decodeRecord());
+            case IDEMPOTENCY -> loadIdempotencyEntry();
             case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
         }
     }
@@ -173,6 +175,14 @@ public final class StateLoader implements AutoCloseable {
         if (SessionRecord.IS_TIMER_ARMED.get(source) != 0) {
             state.timers.armDisconnectTimer(session, SessionRecord.TIMER_DEADLINE_MS.get(source));
         }
+    }
+
+    private void loadIdempotencyEntry() {
+        long entry = state.idempotency.table.allocateRecord();
+        buffer.decodeRecord(entry);
+        int accountId = IdempotencyRecord.ACCOUNT_ID.get(entry);
+        buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
+        state.idempotency.appendEntry(entry);
     }
 
     private void loadResult(long source) {

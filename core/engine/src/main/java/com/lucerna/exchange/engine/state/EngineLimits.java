@@ -26,6 +26,9 @@ public final class EngineLimits {
 
     public static final int MAX_KNOWN_ORDERS = MAX_OPEN_ORDERS + MAX_CLOSED_ORDERS;
 
+    /** Twice the closed web orders and rejections at which the busiest accounts are limited. */
+    static final int MAX_IDEMPOTENCY_ENTRIES = 1 << 27;
+
     /** An account's limit of closed orders of the web API, as a multiple of its limit of open orders. */
     static final int CLOSED_WEB_ORDERS_PER_OPEN_ORDER = 10;
 

@@ -29,10 +29,12 @@ public final class ExchangeState {
     public final Accounts accounts = new Accounts(store, () -> getRules().skipsIdleAccounts());
     public final KnownOrders knownOrders =
             new KnownOrders(store, global, () -> getRules().limitsKnownOrders());
+    public final IdempotencyTable idempotency = new IdempotencyTable(store, global);
     public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
     public final OpenOrders openOrders;
     public final Markets markets;
     public final PositionSweeper positionSweeper;
+
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
@@ -86,6 +88,7 @@ public final class ExchangeState {
         if (rulesVersion < rules.version()) {
             if (rulesVersion < RulesVersion.V5) {
                 knownOrders.clearUntriggeredFills();
+                idempotency.freeAllEntries();
             }
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();
@@ -174,6 +177,7 @@ public final class ExchangeState {
                 + treeNodes.getLiveBytes()
                 + accounts.getLiveBytes()
                 + knownOrders.getLiveBytes()
+                + idempotency.getLiveBytes()
                 + markets.getLiveBytes()
                 + sessions.getLiveBytes();
     }

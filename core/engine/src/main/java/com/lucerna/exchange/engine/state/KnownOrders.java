@@ -13,12 +13,13 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /** The records of all known orders, their indexes by id and by client order id, and the FIFOs of closed orders. */
 public final class KnownOrders {
     private static final int MAX_RECORD_COUNT = EngineLimits.MAX_KNOWN_ORDERS + 2;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
-    private static final long CLOSED_WEB_ORDER_RETENTION_MS = 600_000;
+    static final long CLOSED_WEB_ORDER_RETENTION_MS = 600_000;
     private static final int BASE_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
 
     /** Less than the length of a placement, so that batches of any size forget orders faster than they add them. */
@@ -88,8 +89,8 @@ public final class KnownOrders {
         return NO_RECORD;
     }
 
-    /** Returns the code with which a web order with this client order id and these terms was rejected, or {@code OK}. */
-    public ResultCode findRejection(int accountId, long id, long termsHash) {
+    /** Returns the code with which a web order with this client order id and these terms was rejected, or null. */
+    public @Nullable ResultCode findRejection(int accountId, long id, long termsHash) {
         int hash = ClientOrderIds.computeHash(HashIndex.mixKey(hashSeed, termsHash), accountId, id);
         long slot = orderByClientId.findFirstSlot(hash);
         for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
@@ -100,7 +101,12 @@ public final class KnownOrders {
                 return ResultCode.get((short) OrderRecord.CLOSE_CAUSE.get(order));
             }
         }
-        return ResultCode.OK;
+        return null;
+    }
+
+    /** Only rules version 4 adds rejections. */
+    public boolean hasRejections() {
+        return rejectionCount > 0;
     }
 
     /** Returns whether one more rejection of the account can be kept. */
@@ -211,10 +217,13 @@ public final class KnownOrders {
 
     /** Forgets one slice of each FIFO's orders whose retention has ended. */
     public void forgetClosedOrders(int inputBytes) {
-        int maxCount = BASE_FORGOTTEN_ORDERS_PER_BATCH
-                + (limitsKnownOrders.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
+        int maxCount = computeSliceSize(limitsKnownOrders.getAsBoolean() ? inputBytes : 0);
         forgetDueOrders(closedOrders, maxCount);
         forgetDueOrders(closedWebOrders, maxCount);
+    }
+
+    static int computeSliceSize(int inputBytes) {
+        return BASE_FORGOTTEN_ORDERS_PER_BATCH + inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER;
     }
 
     private void forgetDueOrders(ClosedOrderQueue queue, int maxCount) {

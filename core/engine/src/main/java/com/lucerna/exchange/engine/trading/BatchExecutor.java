@@ -150,6 +150,7 @@ public final class BatchExecutor {
         stepBudget.resetBudget();
         riskScan.runSlice();
         state.knownOrders.forgetClosedOrders(length);
+        state.idempotency.freeExpiredEntries(length);
         state.positionSweeper.sweepSlice(length);
         events.flushRecords();
     }

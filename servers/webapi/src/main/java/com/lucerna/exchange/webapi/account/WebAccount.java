@@ -26,7 +26,6 @@ public final class WebAccount {
     public final AsyncSession session;
     public final UserStream stream;
     public final ListenKeyLease listenKeyLease;
-    public final UnknownPlacements unknownPlacements;
     public final MatchingCommands matchingCommands;
     public final PlacedOrders placedOrders = new PlacedOrders();
 
@@ -48,7 +47,6 @@ public final class WebAccount {
         this.timeouts = new CallTimeouts(group);
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
-        this.unknownPlacements = new UnknownPlacements(group);
         this.feed = new AccountFeed(group, options, stream);
         this.session = feed.session;
         this.matchingCommands = new MatchingCommands(session, timeouts);

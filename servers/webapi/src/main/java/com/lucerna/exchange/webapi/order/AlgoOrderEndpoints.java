@@ -32,7 +32,7 @@ public final class AlgoOrderEndpoints {
 
     public CompletableFuture<JsonNode> placeOrder(WebAccount account, Ticket ticket, Parameters parameters) {
         return orders.placeOrder(account, ticket, parameters, OrderParser.Dialect.ALGO_ORDER)
-                .thenApply(this::formatOrder);
+                .thenApply(placement -> placement.formatReply(this::formatOrder));
     }
 
     public CompletableFuture<JsonNode> getOrder(WebAccount account, Parameters parameters) {

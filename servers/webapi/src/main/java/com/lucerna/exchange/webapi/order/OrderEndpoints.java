@@ -43,10 +43,11 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> placeOrder(WebAccount account, Ticket ticket, Parameters parameters) {
-        return placeOrder(account, ticket, parameters, Dialect.ORDER).thenApply(this::formatOrder);
+        return placeOrder(account, ticket, parameters, Dialect.ORDER)
+                .thenApply(placement -> placement.formatReply(this::formatOrder));
     }
 
-    CompletableFuture<OrderState> placeOrder(
+    CompletableFuture<OrderPlacements.Placement> placeOrder(
             WebAccount account, Ticket ticket, Parameters parameters, Dialect dialect) {
         return catalog.resolveMarket(parameters.getText("symbol")).thenCompose(market -> {
             var order = OrderPlacements.parseOrder(parameters, 0, parameters, dialect, market);
@@ -70,9 +71,9 @@ public final class OrderEndpoints {
                     .mapToObj(index -> OrderPlacements.parseOrder(
                             parameters, index, items.get(index), Dialect.ORDER, resolved.get(index)))
                     .toList();
-            return ticket.submitInOrder(
-                    () -> OrderResults.collectBatch(OrderPlacements.placeOrders(account, orders).stream()
-                            .map(order -> order.thenApply(this::formatOrder))));
+            return ticket.submitInOrder(() ->
+                    OrderResults.collectBatch(OrderPlacements.placeOrders(account, orders).stream()
+                            .map(order -> order.thenApply(placement -> placement.formatReply(this::formatOrder)))));
         });
     }
 

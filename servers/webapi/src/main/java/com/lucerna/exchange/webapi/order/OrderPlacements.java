@@ -7,28 +7,33 @@ import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.Hmac;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import com.lucerna.exchange.webapi.account.UnknownPlacements;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Places orders. A retry gets the original order, and another order under the same client order id gets an error. */
+/** Places orders. The engine decides whether one with a known client order id is a retry. */
 final class OrderPlacements {
     private static final int DERIVED_ID_HASH_BYTES = 14;
 
     /** An order as requested. Its client order id is derived if the caller gave none. */
     record NewOrder(OrderState order, OrderParser.Dialect dialect, boolean isIdDerived) {}
+
+    /** The order that a call placed, or with {@code isRetry} the one that an equal call placed earlier. */
+    record Placement(OrderState order, boolean isRetry) {
+        JsonNode formatReply(Function<OrderState, JsonNode> formatter) {
+            JsonNode reply = formatter.apply(order);
+            return isRetry ? ((ObjectNode) reply).put("isRetry", true) : reply;
+        }
+    }
 
     private OrderPlacements() {}
 
@@ -47,58 +52,27 @@ final class OrderPlacements {
         return "web-" + HexFormat.of().formatHex(hash, 0, DERIVED_ID_HASH_BYTES) + "-" + index;
     }
 
-    /** Sends the orders together, except those that repeat one with an unknown outcome. */
-    static List<CompletableFuture<OrderState>> placeOrders(WebAccount account, List<NewOrder> orders) {
+    /** Sends the orders together. */
+    static List<CompletableFuture<Placement>> placeOrders(WebAccount account, List<NewOrder> orders) {
         var commands = new Commands();
-        List<Optional<UnknownPlacements.Placement>> originals = new ArrayList<>();
         for (NewOrder order : orders) {
-            originals.add(Optional.ofNullable(
-                    account.unknownPlacements.findPlacement(order.order().clientOrderId())));
-            if (originals.getLast().isEmpty()) {
-                commands.placeOrder(OrderParser.toRequest(order.order()));
-                account.placedOrders.addSubmission(
-                        order.order().clientOrderId(), order.order().marketId());
-            }
+            commands.placeOrder(OrderParser.toRequest(order.order()));
+            account.placedOrders.addSubmission(
+                    order.order().clientOrderId(), order.order().marketId());
         }
-        Iterator<CompletableFuture<CommandResult>> results = commands.getCount() == 0
-                ? Collections.emptyIterator()
-                : account.session.submit(commands).iterator();
-        List<CompletableFuture<OrderState>> replies = new ArrayList<>();
-        for (int index = 0; index < orders.size(); index++) {
-            NewOrder order = orders.get(index);
-            replies.add(originals
-                    .get(index)
-                    .map(original -> describeRetry(account, order, original))
-                    .orElseGet(() -> describePlacement(account, order, results.next())));
-        }
-        return replies;
+        List<CompletableFuture<CommandResult>> outcomes = account.session.submit(commands);
+        return IntStream.range(0, orders.size())
+                .mapToObj(index -> describeOutcome(account, orders.get(index), outcomes.get(index)))
+                .toList();
     }
 
-    private static CompletableFuture<OrderState> describePlacement(
+    private static CompletableFuture<Placement> describeOutcome(
             WebAccount account, NewOrder order, CompletableFuture<CommandResult> outcome) {
-        return outcome.exceptionallyCompose(failure -> {
-                    if (failure instanceof ExchangeException.OutcomeUnknown unknown) {
-                        account.unknownPlacements.addPlacement(order.order(), unknown.getFinalOutcome());
-                        return CompletableFuture.failedFuture(createUnknownError(order));
-                    }
-                    return outcome;
-                })
-                .thenCompose(result -> describeResult(account, order, result));
-    }
-
-    private static CompletableFuture<OrderState> describeRetry(
-            WebAccount account, NewOrder order, UnknownPlacements.Placement original) {
-        if (!original.outcome().isDone()) {
-            return CompletableFuture.failedFuture(createUnknownError(order));
-        }
-        return original.outcome()
-                .thenCompose(result -> describeDuplicate(
-                        account,
-                        order,
-                        result.orderId(),
-                        result.isOk() && order.order().equals(original.requested())
-                                ? Optional.of(order.order().withResult(result)).filter(OrderPlacements::isClosed)
-                                : Optional.empty()));
+        return outcome.exceptionallyCompose(failure -> failure instanceof ExchangeException.OutcomeUnknown
+                        ? CompletableFuture.failedFuture(createUnknownError(order))
+                        : outcome)
+                .thenCompose(result -> describeResult(account, order, result)
+                        .thenApply(state -> new Placement(state, result.isRetry())));
     }
 
     private static ApiException createUnknownError(NewOrder order) {
@@ -108,22 +82,21 @@ final class OrderPlacements {
                         + order.order().clientOrderId());
     }
 
-    private static boolean isClosed(OrderState order) {
-        return order.status() == OrderStatus.FILLED || order.status() == OrderStatus.CANCELLED;
-    }
-
     private static CompletableFuture<OrderState> describeResult(
             WebAccount account, NewOrder order, CommandResult result) {
         if (result.code() == ResultCode.DUPLICATE_CLIENT_ORDER_ID) {
-            return describeDuplicate(account, order, result.orderId(), Optional.empty());
+            checkRetry(order, result);
+        } else {
+            OrderResults.checkResult(result);
+            account.placedOrders.addOrder(
+                    result.orderId(),
+                    order.order().clientOrderId(),
+                    order.order().marketId());
         }
-        OrderResults.checkResult(result);
-        account.placedOrders.addOrder(
-                result.orderId(), order.order().clientOrderId(), order.order().marketId());
         OrderState placed = order.order().withResult(result);
-        // A result does not tell the size to which a cancelled reduce-only order was cut, nor a reason before rules
-        // version 5.
-        boolean isComplete = result.timeMs() != 0
+        // A result has no amended price, no cut size of a cancelled order, and no reason before rules version 5.
+        boolean isComplete = !result.isRetry()
+                && result.timeMs() != 0
                 && (result.status() != OrderStatus.CANCELLED
                         || (!placed.isReduceOnly() && placed.findCancelReason().isPresent()));
         return isComplete
@@ -131,56 +104,20 @@ final class OrderPlacements {
                 : OrderResults.readBack(account, result.orderId()).thenApply(known -> known.orElse(placed));
     }
 
-    /** {@code finalState} is the order's state if it is known to be closed and to have been requested with the same terms. */
-    private static CompletableFuture<OrderState> describeDuplicate(
-            WebAccount account, NewOrder order, long orderId, Optional<OrderState> finalState) {
+    private static void checkRetry(NewOrder order, CommandResult duplicate) {
+        // Two orders that are signed in the same millisecond look like one that is resent, so neither reading is safe.
         if (order.isIdDerived()) {
-            // Two orders that are signed in the same millisecond look like one that is resent, so neither reading is
-            // safe.
             throw new ApiException(
                     ApiException.DUPLICATE_CLIENT_ORDER_ID,
-                    "An identical request has placed orderId=" + orderId
+                    "An identical request has placed orderId=" + duplicate.orderId()
                             + ", and this one placed nothing. Give each order a "
                             + order.dialect().clientIdName() + ".");
         }
-        return matchOriginal(account.session.readOrder(orderId, ""), order, orderId, finalState);
-    }
-
-    /** Unless {@code read} succeeds or the key may not read, it stays unknown whether {@code order} is a retry. */
-    static CompletableFuture<OrderState> matchOriginal(
-            CompletableFuture<Optional<OrderState>> read,
-            NewOrder order,
-            long orderId,
-            Optional<OrderState> finalState) {
-        return read.exceptionally(failure -> {
-                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                    if (finalState.isEmpty() && !(cause instanceof ExchangeException.QueryRejected)) {
-                        throw createUnknownError(order);
-                    }
-                    return Optional.empty();
-                })
-                .thenApply(known -> known.filter(original -> hasSameTerms(original, order.order()))
-                        .or(() -> finalState)
-                        .orElseThrow(() -> new ApiException(
-                                ApiException.DUPLICATE_CLIENT_ORDER_ID,
-                                "DUPLICATE_CLIENT_ORDER_ID: orderId=" + orderId
-                                        + " has this id, and this request placed nothing.")));
-    }
-
-    private static boolean hasSameTerms(OrderState known, OrderState requested) {
-        return known.marketId() == requested.marketId()
-                && known.side() == requested.side()
-                && known.timeInForce() == requested.timeInForce()
-                && known.isPostOnly() == requested.isPostOnly()
-                && known.isReduceOnly() == requested.isReduceOnly()
-                && known.isMarket() == requested.isMarket()
-                && (known.isMarket() || known.priceTicks() == requested.priceTicks())
-                && (known.requestedLots() == 0 ? known.quantityLots() : known.requestedLots())
-                        == requested.quantityLots()
-                && known.expireTimeMs() == requested.expireTimeMs()
-                && known.triggerPriceTicks() == requested.triggerPriceTicks()
-                && (known.triggerKind() == TriggerKind.NULL_VAL
-                        || (known.triggerKind() == requested.triggerKind()
-                                && known.selfTradeMode() == requested.selfTradeMode()));
+        if (!duplicate.isRetry()) {
+            throw new ApiException(
+                    ApiException.DUPLICATE_CLIENT_ORDER_ID,
+                    "DUPLICATE_CLIENT_ORDER_ID: orderId=" + duplicate.orderId()
+                            + " has this id, and this request placed nothing.");
+        }
     }
 }

@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -191,7 +190,6 @@ class CallEffectTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb05", message = "a second order is placed or refused")
     void reportsNoSuccessForASecondOrderWithTheIdAndTermsOfTheFirst() throws IOException {
         sendCall("POST", "v1/order", ORDER + "a");
 

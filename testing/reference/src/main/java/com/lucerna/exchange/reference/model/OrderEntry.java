@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,21 +38,33 @@ final class OrderEntry {
     private final EventWriter events;
     private final OrderRegistry registry;
     private final Matching matching;
+    private final IdempotencyEntries idempotency;
 
-    OrderEntry(ExchangeState state, EventWriter events, OrderRegistry registry, Matching matching) {
+    OrderEntry(
+            ExchangeState state,
+            EventWriter events,
+            OrderRegistry registry,
+            Matching matching,
+            IdempotencyEntries idempotency) {
         this.state = state;
         this.events = events;
         this.registry = registry;
         this.matching = matching;
+        this.idempotency = idempotency;
     }
 
-    Outcome placeOrder(Account account, int slot, OrderRequest request) {
+    Outcome placeOrder(Account account, int slot, OrderRequest request, EncodedMessage message) {
         boolean isImmediate = request.timeInForce == TimeInForce.IOC || request.timeInForce == TimeInForce.FOK;
         require(!request.isPostOnly || !(request.isMarket || isImmediate), ResultCode.MALFORMED);
         require(request.clientOrderId.matches("[!-~]{0,36}"), ResultCode.INVALID_CLIENT_ORDER_ID);
         Order duplicate = account.ordersByClientId.get(request.clientOrderId);
         if (duplicate != null) {
-            return Outcome.describeOrder(ResultCode.DUPLICATE_CLIENT_ORDER_ID, duplicate);
+            return Outcome.describeOrder(ResultCode.DUPLICATE_CLIENT_ORDER_ID, duplicate)
+                    .withDetails(
+                            duplicate.getVisibleReason(),
+                            idempotency
+                                    .findResult(account, message, duplicate.id)
+                                    .isPresent());
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
         order.isFromWebApi = Arithmetic.isInRange(slot, 256, 32_767)
@@ -60,15 +73,29 @@ final class OrderEntry {
         if (!order.isFromWebApi || !state.hasRules(RulesVersion.V4)) {
             return enterOrder(order);
         }
-        ResultCode earlierCode = account.rejectionsByTerms.getOrDefault(order.listTerms(), ResultCode.OK);
-        require(earlierCode == ResultCode.OK, earlierCode);
+        ResultCode earlierCode = idempotency
+                .findResult(account, message, 0)
+                .orElse(account.rejectionsByTerms.getOrDefault(order.listTerms(), ResultCode.OK));
+        if (earlierCode != ResultCode.OK) {
+            return Outcome.createFromCode(earlierCode, 0).withDetails(OrderReason.PLACED, true);
+        }
+        require(!idempotency.isFull(), ResultCode.NOT_EXECUTED);
         order.isUnderPressure = state.hasMemoryPressure;
         require(!order.isUnderPressure || registry.hasRoomUnderPressure(order), ResultCode.NOT_EXECUTED);
         try {
-            return enterOrder(order);
+            Outcome outcome = enterOrder(order);
+            if (state.hasRules(RulesVersion.V5)) {
+                idempotency.addResult(account, message, order.id, ResultCode.OK);
+            }
+            return outcome;
         } catch (Rejection rejection) {
-            require(registry.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
-            registry.retainRejection(createOrder(account, order.market, request), rejection.getCode());
+            if (state.hasRules(RulesVersion.V5)) {
+                require(idempotency.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
+                idempotency.addResult(account, message, 0, rejection.getCode());
+            } else {
+                require(registry.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
+                registry.retainRejection(createOrder(account, order.market, request), rejection.getCode());
+            }
             throw rejection;
         }
     }

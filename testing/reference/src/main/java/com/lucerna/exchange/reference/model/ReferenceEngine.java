@@ -51,7 +51,8 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Ledger ledger = new Ledger(state, events);
     private final OrderRegistry registry = new OrderRegistry(state, events);
     private final Matching matching = new Matching(state, events, registry, ledger);
-    private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching);
+    private final IdempotencyEntries idempotency = new IdempotencyEntries(state);
+    private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching, idempotency);
     private final Pricing pricing = new Pricing(state, events);
     private final RiskScan riskScan =
             new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching), pricing);
@@ -83,6 +84,7 @@ public final class ReferenceEngine implements BatchExecutor {
         state.resetStepBudgets();
         riskScan.runSlice();
         registry.forgetClosedOrders(inputs.length);
+        idempotency.removeExpiredEntries(inputs.length);
         ledger.checkInvariants();
         byte[] records = events.drainRecords();
         int version = RulesVersion.getMessageVersion(state.rulesVersion);
@@ -123,9 +125,11 @@ public final class ReferenceEngine implements BatchExecutor {
         try {
             return switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
                 case PlaceOrderDecoder command ->
-                    orderEntry.placeOrder(authorizeTrading(key), session.slot, OrderRequest.decodeCommand(command));
+                    orderEntry.placeOrder(
+                            authorizeTrading(key), session.slot, OrderRequest.decodeCommand(command), message);
                 case PlaceConditionalOrderDecoder command ->
-                    orderEntry.placeOrder(authorizeTrading(key), session.slot, OrderRequest.decodeCommand(command));
+                    orderEntry.placeOrder(
+                            authorizeTrading(key), session.slot, OrderRequest.decodeCommand(command), message);
                 case CancelOrderDecoder command -> orderEntry.cancelOrder(authorizeTrading(key), command);
                 case AmendOrderDecoder command -> orderEntry.amendOrder(authorizeTrading(key), command);
                 case CancelMatchingOrderDecoder command ->
@@ -192,6 +196,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public void setRulesVersion(int rulesVersion) {
         if (Math.min(state.rulesVersion, rulesVersion) < RulesVersion.V5) {
             registry.clearVersion5Fields();
+            idempotency.removeAllEntries();
         }
 
         state.rulesVersion = rulesVersion;

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -136,29 +137,45 @@ final class WebApiTest {
         assertThat(placeImmediateOrder(key)).isEqualTo(orderId);
     }
 
-    private long placeImmediateOrder(ApiKey key) throws Exception {
-        Map<String, String> terms = Map.of(
-                "symbol",
-                "TEST-USD",
-                "side",
-                "BUY",
-                "type",
-                "LIMIT",
-                "timeInForce",
-                "IOC",
-                "price",
-                "900",
-                "quantity",
-                "0.001",
-                "newClientOrderId",
-                "retried");
+    @Test
+    void retryOfAnAmendedOrderReturnsItAndPlacesNothing() throws Exception {
+        ApiKey key = createKey();
         WebClient.Stream stream = first.openStream();
+        JsonNode placed = sendBid(stream, key, "order.place", "900", Map.of("type", "LIMIT", "timeInForce", "GTC"))
+                .get("result");
+        assertThat(placed.has("isRetry")).isFalse();
+        sendBid(stream, key, "order.modify", "901", Map.of());
+
+        JsonNode retry = sendBid(stream, key, "order.place", "900", Map.of("type", "LIMIT", "timeInForce", "GTC"));
+        assertThat(retry.at("/result/orderId")).as("%s", retry).isEqualTo(placed.get("orderId"));
+        assertThat(retry.at("/result/price").asDouble()).isEqualTo(901);
+        assertThat(retry.at("/result/isRetry").asBoolean()).isTrue();
+        assertThat(sendBid(stream, key, "order.place", "901", Map.of("type", "LIMIT", "timeInForce", "GTC"))
+                        .at("/error/code")
+                        .asInt())
+                .isEqualTo(-4116);
+    }
+
+    private long placeImmediateOrder(ApiKey key) throws Exception {
+        JsonNode order = sendBid(
+                        first.openStream(), key, "order.place", "900", Map.of("type", "LIMIT", "timeInForce", "IOC"))
+                .get("result");
+        assertThat(order.get("cancelReason").asString()).isEqualTo("UNFILLED_REMAINDER");
+        return order.get("orderId").asLong();
+    }
+
+    private static JsonNode sendBid(
+            WebClient.Stream stream, ApiKey key, String method, String price, Map<String, String> options)
+            throws Exception {
+        Map<String, String> terms = new HashMap<>(options);
+        terms.putAll(Map.of("symbol", "TEST-USD", "side", "BUY", "price", price, "quantity", "0.001"));
+        terms.put(method.equals("order.place") ? "newClientOrderId" : "origClientOrderId", "retried");
         JsonNode reply;
         do {
-            stream.sendCall(1, "order.place", WebClient.signParameters(key, terms));
+            stream.sendCall(1, method, WebClient.signParameters(key, terms));
             reply = stream.takeReply();
         } while (reply.get("status").asInt() == 503);
-        return reply.get("result").get("orderId").asLong();
+        return reply;
     }
 
     @Test

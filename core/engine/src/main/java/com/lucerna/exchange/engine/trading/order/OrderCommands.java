@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.IdempotencyTable;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -40,6 +41,8 @@ public final class OrderCommands {
     private final Accounts accounts;
     private final KnownOrders knownOrders;
     private final OpenOrders openOrders;
+    private final IdempotencyTable idempotency;
+    private final LegacyRejections legacyRejections;
     private final InputBuffer input;
     private final EntryChecks entryChecks;
     private final Matcher matcher;
@@ -75,6 +78,8 @@ public final class OrderCommands {
         this.result = result;
         knownOrders = state.knownOrders;
         openOrders = state.openOrders;
+        idempotency = state.idempotency;
+        legacyRejections = new LegacyRejections(knownOrders);
     }
 
     /** Returns the account's known order that a message selects by its order id or its client order id. */
@@ -109,9 +114,7 @@ public final class OrderCommands {
             }
             long knownOrder = knownOrders.findByClientId(accountId, clientOrderId);
             if (knownOrder != NO_RECORD) {
-                result.describeOrder(
-                        knownOrder, openOrders.getVisibleStatus(knownOrder), openOrders.getVisibleReason(knownOrder));
-                return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
+                return describeDuplicate(message, accountId, knownOrder);
             }
             attributes |= OrderRecord.HAS_CLIENT_ORDER_ID;
             if (Limits.isWebSlot(SessionRecord.SLOT.get(session))
@@ -128,27 +131,47 @@ public final class OrderCommands {
                 : checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
     }
 
+    private ResultCode describeDuplicate(long message, int accountId, long order) {
+        result.describeOrder(order, openOrders.getVisibleStatus(order), openOrders.getVisibleReason(order));
+        if (idempotency.findResult(accountId, hashRequest(message), OrderRecord.ORDER_ID.get(order)) != null) {
+            result.markRetry();
+        }
+        return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
+    }
+
+    private static long hashRequest(long message) {
+        return IdempotencyTable.hashRequest(message, WireFields.ITEM_LENGTH.get(message));
+    }
+
     /**
      * The attempts of one web order come from different sessions in any order, so all get the rejection of the first. An order
      * whose outcome cannot be kept is {@code NOT_EXECUTED}, which says nothing about other attempts.
      */
     private ResultCode placeWebOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
-        long termsHash = computeTermsHash(message, market, attributes);
-        ResultCode code = knownOrders.findRejection(accountId, clientOrderId, termsHash);
-        if (code != ResultCode.OK) {
+        long requestHash = hashRequest(message);
+        ResultCode code = idempotency.findResult(accountId, requestHash, IdempotencyTable.NO_ORDER_ID);
+        if (code == null) {
+            code = legacyRejections.findRejection(message, accountId, attributes, clientOrderId);
+        }
+        if (code != null) {
+            result.markRetry();
             return code;
         }
-        if (state.hasMemoryPressure && isAtPressureLimit(accountId, market, attributes)) {
+        if (idempotency.isFull() || (state.hasMemoryPressure && isAtPressureLimit(accountId, market, attributes))) {
             return ResultCode.NOT_EXECUTED;
         }
         int pressureAttribute = state.hasMemoryPressure ? OrderRecord.UNDER_PRESSURE : 0;
         code = checkAndAdmitOrder(message, accountId, market, attributes | pressureAttribute, clientOrderId);
-        if (code != ResultCode.OK) {
-            if (!knownOrders.hasRoomForRejection(accountId, state.hasMemoryPressure)) {
-                return ResultCode.NOT_EXECUTED;
-            }
-            knownOrders.retainRejection(accountId, market.id, clientOrderId, termsHash, code);
+        if (!state.getRules().hasIdempotencyTable()) {
+            return code == ResultCode.OK
+                    ? code
+                    : legacyRejections.retainRejection(
+                            message, accountId, attributes, clientOrderId, code, state.hasMemoryPressure);
         }
+        if (code != ResultCode.OK && !idempotency.hasRoomForRejection(accountId, state.hasMemoryPressure)) {
+            return ResultCode.NOT_EXECUTED;
+        }
+        idempotency.addResult(accountId, requestHash, result.getOrderId(), code);
         return code;
     }
 
@@ -160,20 +183,6 @@ public final class OrderCommands {
                 >= (canReduce
                         ? EngineLimits.REDUCING_CLOSED_WEB_ORDER_LIMIT
                         : EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT);
-    }
-
-    /** Snapshots hold the result, so this function is part of the rules. */
-    private long computeTermsHash(long message, Market market, int attributes) {
-        long hash = mixTerm(0, (long) market.id << Integer.SIZE | (long) triggerKind << Short.SIZE | attributes);
-        hash = mixTerm(hash, (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : WireFields.PRICE_TICKS.get(message));
-        hash = mixTerm(hash, WireFields.QUANTITY_LOTS.get(message));
-
-        return mixTerm(mixTerm(hash, triggerPriceTicks), expireTimeMs) >>> Byte.SIZE;
-    }
-
-    private static long mixTerm(long hash, long term) {
-        long product = (hash ^ term) * 0x9E3779B97F4A7C15L;
-        return product ^ (product >>> Integer.SIZE);
     }
 
     private static int getMaxOpenOrders(long account) {

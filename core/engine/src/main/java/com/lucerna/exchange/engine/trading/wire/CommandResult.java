@@ -24,7 +24,7 @@ public final class CommandResult {
     }
 
     public void endCommand(ResultCode code) {
-        ResultRecord.CODE.set(record, code.value());
+        ResultRecord.CODE.set(record, ResultRecord.CODE.get(record) | code.value());
         record = NO_RECORD;
     }
 
@@ -40,6 +40,16 @@ public final class CommandResult {
     /** An administration has no order, so its result carries the field in place of the order id. */
     public void setInvalidFieldId(int fieldId) {
         ResultRecord.ORDER_ID.set(record, fieldId);
+    }
+
+    public void markRetry() {
+        if (state.getRules().hasIdempotencyTable()) {
+            ResultRecord.CODE.set(record, ResultRecord.RETRY_FLAG);
+        }
+    }
+
+    public long getOrderId() {
+        return ResultRecord.ORDER_ID.get(record);
     }
 
     public void setValue(long value) {

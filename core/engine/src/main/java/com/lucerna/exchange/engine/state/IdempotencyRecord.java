@@ -1,0 +1,28 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
+
+/** An entry of the {@link IdempotencyTable}. Only its link changes after its creation. */
+public final class IdempotencyRecord {
+    public static final Layout LAYOUT = new Layout("idempotency entry", 64);
+
+    public static final Field.Int64 REQUEST_HASH = LAYOUT.addInt64("requestHash");
+    /** The order that the request placed, or 0 if it was rejected with {@link #CODE}. */
+    public static final Field.Int64 ORDER_ID = LAYOUT.addInt64("orderId");
+    /** In {@link RuleClocks#getServiceMs service time}. */
+    public static final Field.Int64 EXPIRE_TIME_MS = LAYOUT.addInt64("expireTimeMs");
+
+    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+    /** Derived: the index of the entry that was created next. */
+    public static final Field.Int32 NEXT = LAYOUT.addInt32("next");
+
+    public static final Field.Uint8 CODE = LAYOUT.addUint8("code");
+
+    public static final RecordCodec CODEC =
+            new RecordCodec(List.of(ACCOUNT_ID, REQUEST_HASH, ORDER_ID, CODE, EXPIRE_TIME_MS));
+
+    private IdempotencyRecord() {}
+}

@@ -1,0 +1,165 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.HashIndex;
+import com.lucerna.exchange.engine.memory.Region;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of each web order of the last 10 minutes. A web client has no sequence numbers, so a request is identified by the hash
+ * of all its bytes, which include its client order id. A lookup reads only entries of one account, and ignores expired ones
+ * whenever they are freed.
+ */
+public final class IdempotencyTable {
+    /** The order id of a rejected request. */
+    public static final long NO_ORDER_ID = 0;
+
+    public final Table table;
+
+    private final HashIndex entryByKey;
+    /** An int32 for each account id. */
+    private final Region rejectionCounts;
+
+    private final long global;
+    private final long hashSeed;
+    private int oldestIndex;
+    private int newestIndex;
+    private int totalRejectionCount;
+
+    IdempotencyTable(Store store, long global) {
+        this.global = global;
+        table = new Table(store, IdempotencyRecord.LAYOUT, EngineLimits.MAX_IDEMPOTENCY_ENTRIES);
+        entryByKey = new HashIndex(store, "idempotency index", EngineLimits.MAX_IDEMPOTENCY_ENTRIES);
+        rejectionCounts = store.createRegion("rejection counts", (EngineLimits.MAX_ID + 1L) * Integer.BYTES);
+        hashSeed = store.getHashSeed();
+    }
+
+    /** Snapshots hold the result, so this function is part of the rules. A collision can affect only the sender's own orders. */
+    public static long hashRequest(long message, int length) {
+        long hash = length;
+        for (int offset = 0; offset < length; offset++) {
+            hash = mixTerm(hash, UnsafeApi.getByte(message + offset) & 0xFF);
+        }
+        return hash;
+    }
+
+    public static long mixTerm(long hash, long term) {
+        long product = (hash ^ term) * 0x9E3779B97F4A7C15L;
+        return product ^ (product >>> Integer.SIZE);
+    }
+
+    /** Returns the code of the account's request with {@code requestHash} that resulted in {@code orderId}, or null. */
+    public @Nullable ResultCode findResult(int accountId, long requestHash, long orderId) {
+        int hash = hashKey(accountId, requestHash, orderId);
+        for (long slot = entryByKey.findFirstSlot(hash);
+                slot != HashIndex.NO_SLOT;
+                slot = entryByKey.findNextSlot(slot, hash)) {
+            long entry = table.getRecord(HashIndex.getValue(slot));
+            if (IdempotencyRecord.REQUEST_HASH.get(entry) == requestHash
+                    && IdempotencyRecord.ACCOUNT_ID.get(entry) == accountId
+                    && IdempotencyRecord.ORDER_ID.get(entry) == orderId
+                    && !isExpired(entry)) {
+                return ResultCode.get((short) IdempotencyRecord.CODE.get(entry));
+            }
+        }
+        return null;
+    }
+
+    /** No entry is freed early to make room, so a request must be refused while this holds. */
+    public boolean isFull() {
+        return table.getRecordCount() >= EngineLimits.MAX_IDEMPOTENCY_ENTRIES;
+    }
+
+    /** The limits of known orders bound an account's other entries. */
+    public boolean hasRoomForRejection(int accountId, boolean hasMemoryPressure) {
+        return (!hasMemoryPressure && totalRejectionCount < EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT)
+                || UnsafeApi.getInt(claimRejectionCount(accountId)) < EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT;
+    }
+
+    public void addResult(int accountId, long requestHash, long orderId, ResultCode code) {
+        long entry = table.allocateRecord();
+        IdempotencyRecord.ACCOUNT_ID.set(entry, accountId);
+        IdempotencyRecord.REQUEST_HASH.set(entry, requestHash);
+        IdempotencyRecord.ORDER_ID.set(entry, orderId);
+        IdempotencyRecord.CODE.set(entry, code.value());
+        IdempotencyRecord.EXPIRE_TIME_MS.set(
+                entry, RuleClocks.getServiceMs(global) + KnownOrders.CLOSED_WEB_ORDER_RETENTION_MS);
+        appendEntry(entry);
+    }
+
+    /** Indexes the record that was allocated last. */
+    public void appendEntry(long entry) {
+        int index = table.getIndex(entry);
+        if (oldestIndex == Table.NO_INDEX) {
+            oldestIndex = index;
+        } else {
+            IdempotencyRecord.NEXT.set(table.getRecord(newestIndex), index);
+        }
+        newestIndex = index;
+        entryByKey.addEntry(hashKey(entry), index);
+        addRejectionCount(entry, 1);
+    }
+
+    public int getOldestIndex() {
+        return oldestIndex;
+    }
+
+    /** Frees one slice of the expired entries. */
+    public void freeExpiredEntries(int inputBytes) {
+        for (int count = KnownOrders.computeSliceSize(inputBytes);
+                count > 0 && oldestIndex != Table.NO_INDEX && isExpired(table.getRecord(oldestIndex));
+                count--) {
+            freeOldestEntry();
+        }
+    }
+
+    /** Prepares a return to rules version 4. */
+    void freeAllEntries() {
+        while (oldestIndex != Table.NO_INDEX) {
+            freeOldestEntry();
+        }
+    }
+
+    long getLiveBytes() {
+        return table.getLiveBytes() + entryByKey.getLiveBytes();
+    }
+
+    private boolean isExpired(long entry) {
+        return IdempotencyRecord.EXPIRE_TIME_MS.get(entry) <= RuleClocks.getServiceMs(global);
+    }
+
+    private void freeOldestEntry() {
+        long entry = table.getRecord(oldestIndex);
+        entryByKey.removeEntry(hashKey(entry), oldestIndex);
+        addRejectionCount(entry, -1);
+        oldestIndex = IdempotencyRecord.NEXT.get(entry);
+        table.freeRecord(entry);
+    }
+
+    private void addRejectionCount(long entry, int change) {
+        if (IdempotencyRecord.ORDER_ID.get(entry) == NO_ORDER_ID) {
+            long address = claimRejectionCount(IdempotencyRecord.ACCOUNT_ID.get(entry));
+            UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);
+            totalRejectionCount += change;
+        }
+    }
+
+    private long claimRejectionCount(int accountId) {
+        rejectionCounts.ensureUsed((accountId + 1L) * Integer.BYTES);
+        return rejectionCounts.getAddress() + (long) accountId * Integer.BYTES;
+    }
+
+    private int hashKey(long entry) {
+        return hashKey(
+                IdempotencyRecord.ACCOUNT_ID.get(entry),
+                IdempotencyRecord.REQUEST_HASH.get(entry),
+                IdempotencyRecord.ORDER_ID.get(entry));
+    }
+
+    private int hashKey(int accountId, long requestHash, long orderId) {
+        return (int) HashIndex.mixKey(HashIndex.mixKey(HashIndex.mixKey(hashSeed, accountId), requestHash), orderId);
+    }
+}
