@@ -39,7 +39,7 @@ The only other way is that gN > E never happens. That needs full collateral for 
 follows the index no faster than liquidations, and then anyone can trade against a mark whose next move is known.
 
 A daily limit on the fund was built in 6874b351 and removed in 08858a1, because it only moved the loss to honest winners. Margin tiers, position
-limits and the open-interest cap bound the amount.
+limits and the open-interest cap bound the amount. From rules version 5 [a cap for each market](../insurance-cap.md) keeps one gap from emptying the fund for the others.
 
 ## Cost
 

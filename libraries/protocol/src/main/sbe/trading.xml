@@ -308,6 +308,11 @@
     <field name="marketId" id="1" type="uint16"/>
     <field name="priceTicks" id="2" type="int64"/>
   </sbe:message>
+  <!-- Lets one market draw at most capPpm of the insurance fund in a window. -->
+  <sbe:message name="SetInsuranceCap" id="36" sinceVersion="4">
+    <field name="capPpm" id="1" type="int32"/>
+    <field name="windowMs" id="2" type="int64"/>
+  </sbe:message>
 
   <!-- ===== Result (40), on the GATEWAY route ===== -->
   <!-- position is the input position of the batch that first executed the request. For an order, value is its filled
@@ -539,6 +544,7 @@
       <field name="maxBasisPpm" id="33" type="int32"/>
       <field name="minSourceCount" id="34" type="int32"/>
       <field name="indexTimeMs" id="35" type="int64"/>
+      <field name="insuranceDrawn" id="40" type="OptionalInt64" sinceVersion="4"/>
     </group>
     <group name="tiers" id="27">
       <field name="marketId" id="28" type="uint16"/>
@@ -595,5 +601,8 @@
     <field name="adminSequence" id="21" type="OptionalInt64" sinceVersion="2"/>
     <field name="nextAccountId" id="30" type="OptionalInt32" sinceVersion="2"/>
     <field name="areWithdrawalsPaused" id="50" type="Flag" sinceVersion="4"/>
+    <field name="insuranceCapPpm" id="40" type="OptionalInt32" sinceVersion="4"/>
+    <field name="insuranceWindowMs" id="41" type="OptionalInt64" sinceVersion="4"/>
+    <field name="insuranceCap" id="42" type="OptionalInt64" sinceVersion="4"/>
   </sbe:message>
 </sbe:messageSchema>

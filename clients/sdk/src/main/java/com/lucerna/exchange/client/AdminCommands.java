@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
+import com.lucerna.exchange.protocol.sbe.SetInsuranceCapEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
@@ -121,6 +122,11 @@ public final class AdminCommands {
 
     public AdminCommands setWithdrawalsPaused(boolean isPaused) {
         return append(list.begin(new SetWithdrawalsPausedEncoder()).isPaused(isPaused ? Flag.YES : Flag.NO));
+    }
+
+    /** Lets one market draw at most {@code capPpm} of the insurance fund in a window of {@code windowMs}. */
+    public AdminCommands setInsuranceCap(int capPpm, long windowMs) {
+        return append(list.begin(new SetInsuranceCapEncoder()).capPpm(capPpm).windowMs(windowMs));
     }
 
     /** Sets the time from a lost connection to cancel-on-disconnect. */

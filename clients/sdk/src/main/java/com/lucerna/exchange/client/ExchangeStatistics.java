@@ -9,6 +9,8 @@ import org.agrona.DirectBuffer;
 /**
  * The totals of the whole exchange at an input position.
  *
+ * @param insuranceCapPpm 0 before rules version 5, which have no cap
+ * @param insuranceCap what one market may draw from the insurance fund in the present window
  * @param adminSequence that of the last administration, or -1 from an exchange that runs release 0.1.0
  * @param nextAccountId an id that no account has
  * @param areWithdrawalsPaused false from an operator of a schema version before 4
@@ -27,6 +29,9 @@ public record ExchangeStatistics(
         long depositedTotal,
         long withdrawnTotal,
         long insuranceCash,
+        int insuranceCapPpm,
+        long insuranceWindowMs,
+        long insuranceCap,
         long feeCash,
         long fillCount,
         long liquidationCount,
@@ -58,6 +63,9 @@ public record ExchangeStatistics(
                 reply.depositedTotal(),
                 reply.withdrawnTotal(),
                 reply.insuranceCash(),
+                reply.insuranceCapPpm(),
+                reply.insuranceWindowMs(),
+                reply.insuranceCap(),
                 reply.feeCash(),
                 reply.fillCount(),
                 reply.liquidationCount(),

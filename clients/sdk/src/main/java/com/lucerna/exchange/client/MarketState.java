@@ -24,7 +24,8 @@ public record MarketState(
         long fundingRatePpb,
         long nextFundingTimeMs,
         long openInterestLots,
-        long restingOrderCount) {
+        long restingOrderCount,
+        long insuranceDrawn) {
     /** Returns whether the market is open, and its index has timed out at the log time {@code timeMs}. */
     public boolean hasStaleIndex(long timeMs) {
         return mode == MarketMode.OPEN
@@ -72,7 +73,8 @@ public record MarketState(
                     market.fundingRatePpb(),
                     market.nextFundingTimeMs(),
                     market.openInterestLots(),
-                    market.restingOrderCount()));
+                    market.restingOrderCount(),
+                    market.insuranceDrawn()));
         }
         for (MarketsReplyDecoder.TiersDecoder tier : reply.tiers()) {
             Objects.requireNonNull(tiersByMarket.get(tier.marketId()))

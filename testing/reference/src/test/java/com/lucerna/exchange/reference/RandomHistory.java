@@ -408,7 +408,7 @@ final class RandomHistory {
     }
 
     private EncodedMessage drawAdminCommand() {
-        return switch (draws.drawInt(0, 15)) {
+        return switch (draws.drawInt(0, 16)) {
             case 0 ->
                 draws.drawChance(0.5)
                         ? Commands.encodeSetAccount(
@@ -462,6 +462,9 @@ final class RandomHistory {
                                 new SetEpochScheduleEncoder(),
                                 command -> command.anchorTimeMs(draws.distortValue(timeMs))
                                         .epochLengthMs(draws.pickOne(99, 100, 60_000, 86_400_001)));
+            case 16 ->
+                Commands.encodeInsuranceCap(
+                        draws.pickOne(0, 1, 1_000, 300_000, 1_000_000), draws.pickOne(999, 1_000, 60_000));
             default -> generator.drawMarketChange();
         };
     }

@@ -121,7 +121,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         createTrader(B, 600);
         createTrader(C, 9000);
         createTrader(D, 10_000);
-        driver.depositCash(FUND, convertToCash(500));
+        driver.depositCash(FUND, convertToCash(1000));
         executeTrade(B, A, 600, 10);
         executeTrade(C, A, 400, 10);
         executeTrade(C, D, 500, 10);
@@ -135,7 +135,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
                         convertToCash(600 + 2400 - 1000),
                         convertToCash(9000 + 1600 - 1500),
                         convertToCash(10_000),
-                        0L);
+                        convertToCash(500));
     }
 
     @Test

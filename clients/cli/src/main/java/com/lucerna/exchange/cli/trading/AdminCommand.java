@@ -41,6 +41,8 @@ import picocli.CommandLine.Parameters;
             SetMarketCommand.class,
             SetModeCommand.class,
             SettleMarketCommand.class,
+            InsuranceCommands.Show.class,
+            InsuranceCommands.SetCap.class,
             AdminCommand.SetWithdrawals.class,
             AdminCommand.SetEpochLength.class,
             AdminCommand.SetDisconnectGrace.class

@@ -38,6 +38,9 @@ public final class AccountRecord {
 
     public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
     public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");
+    /** The unpaid deficit that has been charged to markets. */
+    public static final Field.Int64 INSURANCE_CLAIM = LAYOUT.addInt64("insuranceClaim");
+
     public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
     public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
     /** Derived: the funding version at which every position was last found settled. */
@@ -60,8 +63,9 @@ public final class AccountRecord {
                     MAX_OPEN_ORDERS,
                     REQUESTS_PER_SECOND,
                     IS_LIQUIDATING,
-                    IS_IDLE))
-            .introduceFields(RulesVersion.V5, IS_IDLE);
+                    IS_IDLE,
+                    INSURANCE_CLAIM))
+            .introduceFields(RulesVersion.V5, IS_IDLE, INSURANCE_CLAIM);
 
     private AccountRecord() {}
 

@@ -242,6 +242,16 @@ public final class Accounts {
         PositionDirectories.setNonzero(account, marketId, hasPosition);
     }
 
+    void clearLaterFields(int rulesVersion) {
+        for (int accountId = 0; accountId != IdSet.NO_ID; accountId = ids.findIdFrom(accountId + 1)) {
+            long account = getAccount(accountId);
+            if (AccountRecord.INSURANCE_CLAIM.get(account) != 0) {
+                table.prepareWrite(account);
+                AccountRecord.CODEC.clearLaterFields(account, rulesVersion);
+            }
+        }
+    }
+
     void clearGainOffsets() {
         for (int index = 1; index < extensions.getIndexLimit(); index++) {
             long extension = extensions.getRecord(index);

@@ -107,6 +107,7 @@ public final class ExchangeState {
             }
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
+            accounts.clearLaterFields(rulesVersion);
             sessions.results.clearLaterFields(new Rules(rulesVersion));
             if (rulesVersion < RulesVersion.V5) {
                 accounts.activateAllAccounts();

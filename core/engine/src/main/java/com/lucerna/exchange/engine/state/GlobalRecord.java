@@ -78,18 +78,31 @@ public final class GlobalRecord {
     public static final Field.Int64 RETRY_ROUND = LAYOUT.addInt64("retryRound");
 
     /** The share of the insurance fund that one market may draw in a window. 0 selects the default. */
-    static final Field.Int64 INSURANCE_CAP_PPM = LAYOUT.addInt64("insuranceCapPpm");
+    public static final Field.Int64 INSURANCE_CAP_PPM = LAYOUT.addInt64("insuranceCapPpm");
     /** The length of that window. 0 selects the default. */
-    static final Field.Int64 INSURANCE_WINDOW_MS = LAYOUT.addInt64("insuranceWindowMs");
+    public static final Field.Int64 INSURANCE_WINDOW_MS = LAYOUT.addInt64("insuranceWindowMs");
     /** The part of the fund's cash that draws and haircuts have reserved for unpaid deficits. */
-    static final Field.Int64 INSURANCE_RESERVE = LAYOUT.addInt64("insuranceReserve");
+    public static final Field.Int64 INSURANCE_RESERVE = LAYOUT.addInt64("insuranceReserve");
+    /** The sum of all accounts' insurance claims. */
+    public static final Field.Int64 INSURANCE_CLAIM_TOTAL = LAYOUT.addInt64("insuranceClaimTotal");
+    /** The steady time at which the last window began, or 0. */
+    public static final Field.Int64 INSURANCE_WINDOW_START_MS = LAYOUT.addInt64("insuranceWindowStartMs");
+    /** What all markets have drawn in that window. */
+    public static final Field.Int64 INSURANCE_DRAWN_TOTAL = LAYOUT.addInt64("insuranceDrawnTotal");
 
     /** {@link RuleClocks#getRequestMs Request time} less steady time. */
     static final Field.Int64 REQUEST_OFFSET_MS = LAYOUT.addInt64("requestOffsetMs");
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(RulesVersion.V5, REQUEST_OFFSET_MS)
-            .introduceFields(RulesVersion.V5, INSURANCE_CAP_PPM, INSURANCE_WINDOW_MS, INSURANCE_RESERVE)
+            .introduceFields(
+                    RulesVersion.V5,
+                    INSURANCE_CAP_PPM,
+                    INSURANCE_WINDOW_MS,
+                    INSURANCE_RESERVE,
+                    INSURANCE_CLAIM_TOTAL,
+                    INSURANCE_WINDOW_START_MS,
+                    INSURANCE_DRAWN_TOTAL)
             .introduceFields(
                     RulesVersion.V4,
                     LAST_CLIENT_INPUT_TIME_MS,

@@ -93,14 +93,14 @@ public final class MarketRecord {
     /** The steady time of the oldest report that the mark depends on. See {@link OutagePrices}. */
     static final Field.Int64 MARK_SOURCE_TIME_MS = LAYOUT.addInt64("markSourceTimeMs");
 
-    /** What the market has drawn from the insurance fund in its last window. */
-    static final Field.Int64 INSURANCE_DRAWN = LAYOUT.addInt64("insuranceDrawn");
+    /** What the market has drawn from the insurance fund in the last window. */
+    public static final Field.Int64 INSURANCE_DRAWN = LAYOUT.addInt64("insuranceDrawn");
 
-    /** The steady time of that window's first draw. */
-    static final Field.Int64 INSURANCE_WINDOW_START_MS = LAYOUT.addInt64("insuranceWindowStartMs");
+    /** What was charged to it in that window beyond its draws. */
+    public static final Field.Int64 INSURANCE_EXCESS = LAYOUT.addInt64("insuranceExcess");
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V5, MARK_SOURCE_TIME_MS, INSURANCE_DRAWN, INSURANCE_WINDOW_START_MS)
+            .introduceFields(RulesVersion.V5, MARK_SOURCE_TIME_MS, INSURANCE_DRAWN, INSURANCE_EXCESS)
             .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM, RESUME_TIME_MS)
             .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 

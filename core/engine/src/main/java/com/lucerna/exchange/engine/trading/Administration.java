@@ -8,10 +8,12 @@ import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.trading.account.InsuranceFund;
 import com.lucerna.exchange.engine.trading.market.Funding;
 import com.lucerna.exchange.engine.trading.market.InvalidParameterException;
 import com.lucerna.exchange.engine.trading.market.MarketListing;
@@ -31,6 +33,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
@@ -155,6 +158,8 @@ final class Administration {
                                 .isPausedRaw());
                 yield ResultCode.OK;
             }
+            case SetInsuranceCapDecoder.TEMPLATE_ID ->
+                setInsuranceCap(input.wrapDecoder(new SetInsuranceCapDecoder(), message));
             case SetDisconnectGraceDecoder.TEMPLATE_ID ->
                 setDisconnectGrace(input.wrapDecoder(new SetDisconnectGraceDecoder(), message)
                         .graceMs());
@@ -234,6 +239,18 @@ final class Administration {
                 MAX_EPOCH_LENGTH_MS);
         GlobalRecord.EPOCH_ANCHOR_TIME_MS.set(state.global, command.anchorTimeMs());
         GlobalRecord.EPOCH_LENGTH_MS.set(state.global, command.epochLengthMs());
+        return ResultCode.OK;
+    }
+
+    private ResultCode setInsuranceCap(SetInsuranceCapDecoder command) {
+        checkRange(SetInsuranceCapDecoder.capPpmId(), command.capPpm(), 1, Arithmetic.MILLION);
+        checkRange(
+                SetInsuranceCapDecoder.windowMsId(),
+                command.windowMs(),
+                InsuranceFund.MIN_WINDOW_MS,
+                InsuranceFund.MAX_WINDOW_MS);
+        GlobalRecord.INSURANCE_CAP_PPM.set(state.global, command.capPpm());
+        GlobalRecord.INSURANCE_WINDOW_MS.set(state.global, command.windowMs());
         return ResultCode.OK;
     }
 

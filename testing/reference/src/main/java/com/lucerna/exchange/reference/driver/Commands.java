@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
+import com.lucerna.exchange.protocol.sbe.SetInsuranceCapEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleMarketEncoder;
@@ -103,6 +104,11 @@ public final class Commands {
         return EncodedMessage.encodeMessage(
                 new SettleFundingEncoder(),
                 command -> command.marketId(marketId).ratePpb(ratePpb));
+    }
+
+    public static EncodedMessage encodeInsuranceCap(int capPpm, long windowMs) {
+        return EncodedMessage.encodeMessage(
+                new SetInsuranceCapEncoder(), command -> command.capPpm(capPpm).windowMs(windowMs));
     }
 
     public static EncodedMessage encodeSettleMarket(int marketId, long priceTicks) {

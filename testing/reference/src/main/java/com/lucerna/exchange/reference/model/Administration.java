@@ -19,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
@@ -129,6 +130,12 @@ final class Administration {
                 state.epochLengthMs = command.epochLengthMs();
             }
             case SetWithdrawalsPausedDecoder command -> state.areWithdrawalsPaused = command.isPaused() == Flag.YES;
+            case SetInsuranceCapDecoder command -> {
+                checkRange(SetInsuranceCapDecoder.capPpmId(), command.capPpm(), 1, 1_000_000);
+                checkRange(SetInsuranceCapDecoder.windowMsId(), command.windowMs(), 1_000, 2_678_400_000L);
+                state.insurance.capPpm = command.capPpm();
+                state.insurance.windowMs = command.windowMs();
+            }
             case SetDisconnectGraceDecoder command -> {
                 checkRange(SetDisconnectGraceDecoder.graceMsId(), command.graceMs(), 0, 3_600_000);
                 state.disconnectGraceMs = command.graceMs();

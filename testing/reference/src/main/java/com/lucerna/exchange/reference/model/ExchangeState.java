@@ -40,6 +40,7 @@ final class ExchangeState {
     final Account feeAccount = ensureAccount(Limits.FEE_ACCOUNT_ID);
 
     final Solvency solvency = new Solvency(this);
+    final Insurance insurance = new Insurance(this);
     final UnconfirmedStep unconfirmedStep = new UnconfirmedStep(this);
 
     long position;

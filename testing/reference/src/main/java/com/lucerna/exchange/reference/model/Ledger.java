@@ -40,6 +40,7 @@ final class Ledger {
         account.depositedTotal += amount;
         state.isScanRequested |= account.isLiquidating || state.solvency.isHolding;
         changeBalance(account, 0, BalanceReason.DEPOSIT, amount);
+        state.insurance.setClaim(account, state.insurance.getClaim(account) - amount);
     }
 
     Outcome withdrawCash(Account account, long amount) {
@@ -101,9 +102,9 @@ final class Ledger {
         events.emitFillEvent(fill, realizedPnl);
     }
 
-    /** Pays as much of {@code maxAmount} as the fund holds and the account's equity is below zero. */
+    /** Pays as much of {@code maxAmount} as the fund may and the account's equity is below zero. */
     void payInsurance(Account account, int marketId, long maxAmount) {
-        long amount = Math.max(0, Math.min(Math.min(maxAmount, state.fund.cash), -account.computeEquity()));
+        long amount = state.insurance.takePayment(account, Math.max(0, Math.min(maxAmount, -account.computeEquity())));
         state.fund.addCash(-amount);
         changeBalance(account, marketId, BalanceReason.INSURANCE, amount);
         if (amount > 0) {
@@ -113,6 +114,7 @@ final class Ledger {
 
     void chargeHaircut(Account account, long amount) {
         state.fund.addCash(amount);
+        state.insurance.addToReserve(amount);
         changeBalance(account, 0, BalanceReason.HAIRCUT, -amount);
     }
 
@@ -123,7 +125,7 @@ final class Ledger {
         }
     }
 
-    /** Throws {@link IllegalStateException} unless money is conserved, longs equal shorts and the fund is not negative. */
+    /** Throws {@link IllegalStateException} unless money is conserved, longs equal shorts and the fund covers its reserve. */
     void checkInvariants() {
         BigInteger surplus = multiply(state.withdrawnTotal - state.depositedTotal, Arithmetic.BILLION);
         Map<Integer, Long> netLots = new TreeMap<>();
@@ -139,7 +141,7 @@ final class Ledger {
             surplus = surplus.add(BigInteger.valueOf(market.fundingDust));
         }
         if (surplus.signum() != 0
-                || state.fund.cash < 0
+                || state.fund.cash < state.insurance.reserve
                 || netLots.values().stream().anyMatch(lots -> lots != 0)) {
             throw new IllegalStateException("ledger invariant violated: surplusNanoUnits=" + surplus + " fundCash="
                     + state.fund.cash + " netLotsByMarket=" + netLots);

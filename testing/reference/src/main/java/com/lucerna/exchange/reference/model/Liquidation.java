@@ -195,6 +195,7 @@ final class Liquidation {
         }
         var fill = new EventWriter.Fill(
                 account, market, order.side, FillKind.LIQUIDATION, 0, maker.priceTicks, step.lots(), penalty);
+        updateClaim(fill);
         matching.executeTrade(maker, fill);
         coverShortfall(fill, bankruptcyTicks);
         counterparties.add(maker.account);
@@ -220,6 +221,7 @@ final class Liquidation {
         state.deleverageCount += market.mode == MarketMode.SETTLING ? 0 : 1;
         state.isScanRequested = true;
         events.emitTradeEvent(fill, 0, 0);
+        state.insurance.setClaim(counterparty, -counterparty.computeEquity());
         ledger.applyFill(new EventWriter.Fill(
                 counterparty,
                 market,
@@ -234,10 +236,18 @@ final class Liquidation {
                 && counterparty.computeEquity() < counterparty.computeMaintenanceMargin()) {
             state.solvency.beginHold(true);
         }
+        updateClaim(fill);
         ledger.applyFill(fill);
         coverShortfall(fill, bankruptcyTicks);
         counterparties.add(counterparty);
         return true;
+    }
+
+    /** Must precede the fill. */
+    private void updateClaim(EventWriter.Fill fill) {
+        Account filledAccount =
+                fill.account().simulateFill(fill.market(), fill.side(), fill.priceTicks(), fill.lots(), fill.fee());
+        state.insurance.setClaim(fill.account(), -filledAccount.computeEquity());
     }
 
     private void coverShortfall(EventWriter.Fill fill, long bankruptcyTicks) {

@@ -33,6 +33,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
@@ -85,7 +86,7 @@ final class MessageValidator {
     }
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
-        if (decoder instanceof SteadyTimeInputDecoder) {
+        if (decoder instanceof SteadyTimeInputDecoder || decoder instanceof SetInsuranceCapDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof CancelMatchingOrderDecoder

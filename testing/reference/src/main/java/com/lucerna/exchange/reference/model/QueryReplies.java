@@ -199,6 +199,7 @@ final class QueryReplies {
                     .maxOpenInterestLots(parameters.maxOpenInterestLots)
                     .maxBasisPpm(parameters.maxBasisPpm)
                     .minSourceCount(parameters.minSourceCount)
+                    .insuranceDrawn(state.insurance.getDrawnAmount(market.id))
                     .indexTimeMs(market.indexTimeMs == 0 ? 0 : state.nowMs - (state.steadyMs - market.indexTimeMs));
         }
         MarketsReplyEncoder.TiersEncoder tierRows = reply.tiersCount(markets.stream()
@@ -293,6 +294,9 @@ final class QueryReplies {
                 .depositedTotal(state.depositedTotal)
                 .withdrawnTotal(state.withdrawnTotal)
                 .insuranceCash(state.fund.cash)
+                .insuranceCapPpm(state.insurance.capPpm)
+                .insuranceWindowMs(state.insurance.windowMs)
+                .insuranceCap(state.insurance.computeCap())
                 .feeCash(state.feeAccount.cash)
                 .fillCount(state.fillCount)
                 .liquidationCount(state.liquidationCount)

@@ -92,6 +92,7 @@ final class RiskScan {
     void returnToVersion4() {
         state.accounts.values().forEach(account -> account.isIdle = false);
         state.markets.values().forEach(market -> market.markSourceTimeMs = 0);
+        state.insurance.returnToVersion4();
     }
 
     /** Drops the state that rules version 2 lacks. */
@@ -113,9 +114,14 @@ final class RiskScan {
         if (phase == Phase.SCANNING) {
             endScanning();
         } else if (phase == Phase.MEASURING) {
-            long feePayment = gainTotal > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
+            long lastDraw = gainTotal > 0 || !state.hasRules(RulesVersion.V5)
+                    ? 0
+                    : Math.min(state.fund.cash - state.insurance.reserve, computeShortfall());
+            state.insurance.addToReserve(lastDraw);
+            long feePayment =
+                    gainTotal > 0 || lastDraw > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
             ledger.chargeHaircut(state.feeAccount, feePayment);
-            phase = gainTotal > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
+            phase = gainTotal > 0 || lastDraw > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             state.isScanRequested = false;
@@ -156,7 +162,7 @@ final class RiskScan {
     }
 
     private long computeShortfall() {
-        return Math.max(0, state.solvency.deficit - state.fund.cash);
+        return state.insurance.computeShortfall();
     }
 
     private void cutGain(Account account) {
@@ -201,6 +207,7 @@ final class RiskScan {
 
     /** Returns whether the cursor advances. */
     private boolean visitAccount(Account account) {
+        state.insurance.setClaim(account, -account.computeEquity());
         List<Position> positions = account.getNonzeroPositions();
         boolean isRoutine = state.hasRules(RulesVersion.V5) && !state.solvency.isHolding;
         budget -= isRoutine ? 3 + 4 * (positions.size() / 64) : positions.size();

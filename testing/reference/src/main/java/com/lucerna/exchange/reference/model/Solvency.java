@@ -118,7 +118,7 @@ final class Solvency {
         if (account.id <= Limits.FEE_ACCOUNT_ID && isHolding) {
             held = account.cash;
         } else if (account.id == Limits.INSURANCE_ACCOUNT_ID) {
-            held = deficit;
+            held = Math.max(deficit, state.insurance.reserve);
         }
         long equity = account.computeEquity();
         return equity <= reserve
@@ -126,7 +126,7 @@ final class Solvency {
                 : Math.max(0, Math.min(account.cash - account.computeOwedFunding(), equity - reserve - held));
     }
 
-    private static long computeDriftValue(Market market, long lots) {
+    static long computeDriftValue(Market market, long lots) {
         return divideCeil(multiply(lots, market.unit, market.drift), Arithmetic.BILLION)
                 .longValueExact();
     }

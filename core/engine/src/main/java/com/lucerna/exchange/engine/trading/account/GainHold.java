@@ -144,7 +144,9 @@ public final class GainHold {
         if (isActive()) {
             return AccountRecord.CASH.get(account);
         }
-        return accountId == Limits.INSURANCE_ACCOUNT_ID ? GlobalRecord.DEFICIT.get(global) : 0;
+        return accountId == Limits.INSURANCE_ACCOUNT_ID
+                ? Math.max(GlobalRecord.DEFICIT.get(global), GlobalRecord.INSURANCE_RESERVE.get(global))
+                : 0;
     }
 
     public void beginScan() {
@@ -188,7 +190,7 @@ public final class GainHold {
                 : 0;
     }
 
-    private static long computeDriftValue(Market market, int lots) {
+    static long computeDriftValue(Market market, int lots) {
         return Arithmetic.scalePpbUp(lots * market.unit, MarketRecord.DRIFT.get(market.record));
     }
 }

@@ -27,6 +27,7 @@ public final class Ledger {
     private final Accounts accounts;
     private final MarginCalculator margin;
     private final GainHold hold;
+    private final InsuranceFund fund;
     private final EventWriter events;
     private final long insuranceAccount;
     private final long feeAccount;
@@ -37,8 +38,13 @@ public final class Ledger {
         this.margin = margin;
         this.events = events;
         accounts = state.accounts;
+        fund = new InsuranceFund(state, margin);
         insuranceAccount = accounts.getAccount(Limits.INSURANCE_ACCOUNT_ID);
         feeAccount = accounts.getAccount(Limits.FEE_ACCOUNT_ID);
+    }
+
+    public InsuranceFund getInsuranceFund() {
+        return fund;
     }
 
     public long getInsuranceCash() {
@@ -106,9 +112,9 @@ public final class Ledger {
         return true;
     }
 
-    /** Pays as much of {@code maxAmount} as the fund has, and returns the payment. */
+    /** Pays as much of {@code maxAmount} as the fund may, and returns the payment. */
     public long payInsurance(long account, int marketId, long maxAmount) {
-        long payment = Math.min(getInsuranceCash(), maxAmount);
+        long payment = fund.takePayment(account, maxAmount);
         if (payment <= 0) {
             return 0;
         }
@@ -126,6 +132,7 @@ public final class Ledger {
     public void chargeHaircut(long account, long amount) {
         accounts.addCash(account, -amount);
         accounts.addCash(insuranceAccount, amount);
+        fund.addToReserve(amount);
         events.emitBalanceEvent(account, 0, BalanceReason.HAIRCUT, -amount);
     }
 
@@ -146,6 +153,7 @@ public final class Ledger {
         AccountRecord.DEPOSITED_TOTAL.add(account, amount);
         GlobalRecord.DEPOSITED_TOTAL.add(state.global, amount);
         events.emitBalanceEvent(account, 0, BalanceReason.DEPOSIT, amount);
+        fund.setClaim(account, AccountRecord.INSURANCE_CLAIM.get(account) - amount);
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0 || hold.isActive()) {
             state.requestRiskScan();
         }

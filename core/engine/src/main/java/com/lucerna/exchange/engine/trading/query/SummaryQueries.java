@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.account.InsuranceFund;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
@@ -25,6 +26,7 @@ final class SummaryQueries {
     private final Accounts accounts;
     private final ReplyWriter reply;
     private final MarginCalculator margin;
+    private final InsuranceFund fund;
     private final AccountMarkets accountMarkets;
     private final AccountReplyEncoder accountReply = new AccountReplyEncoder();
     private final MarketsReplyEncoder marketsReply = new MarketsReplyEncoder();
@@ -36,6 +38,7 @@ final class SummaryQueries {
         accountMarkets = new AccountMarkets(state);
         accounts = state.accounts;
         margin = new MarginCalculator(state);
+        fund = new InsuranceFund(state, margin);
     }
 
     MessageEncoderFlyweight describeAccount(int accountId) {
@@ -125,6 +128,9 @@ final class SummaryQueries {
                 .depositedTotal(GlobalRecord.DEPOSITED_TOTAL.get(global))
                 .withdrawnTotal(GlobalRecord.WITHDRAWN_TOTAL.get(global))
                 .insuranceCash(accounts.getCash(Limits.INSURANCE_ACCOUNT_ID))
+                .insuranceCapPpm((int) fund.getCapPpm())
+                .insuranceWindowMs(fund.getWindowMs())
+                .insuranceCap(fund.computeCap())
                 .feeCash(accounts.getCash(Limits.FEE_ACCOUNT_ID))
                 .fillCount(GlobalRecord.FILL_COUNT.get(global))
                 .liquidationCount(GlobalRecord.LIQUIDATION_COUNT.get(global))
@@ -178,6 +184,7 @@ final class SummaryQueries {
                 .maxOpenInterestLots(MarketRecord.MAX_OPEN_INTEREST_LOTS.get(record))
                 .maxBasisPpm(MarketRecord.MAX_BASIS_PPM.get(record))
                 .minSourceCount(MarketRecord.MIN_SOURCE_COUNT.get(record))
+                .insuranceDrawn(fund.getDrawnAmount(market))
                 .indexTimeMs(RuleClocks.convertToLogTimeMs(state.global, MarketRecord.INDEX_TIME_MS.get(record)));
     }
 }

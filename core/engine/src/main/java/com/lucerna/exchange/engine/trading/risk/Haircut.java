@@ -10,7 +10,7 @@ import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.protocol.Limits;
 
-/** Collects what the insurance fund lacks from the held gains, in proportion. {@link RiskScan} walks the accounts. */
+/** Collects what the insurance fund does not cover from the held gains, in proportion. {@link RiskScan} walks the accounts. */
 final class Haircut {
     /** Sums saturate here, so that they stay within int64. */
     private static final long MAX_TOTAL = 1L << 60;
@@ -42,9 +42,8 @@ final class Haircut {
         GlobalRecord.GAIN_TOTAL.set(global, 0);
     }
 
-    /** Returns by how much the deficits exceed the insurance fund, or 0. */
     long getShortfall() {
-        return Math.max(0, GlobalRecord.DEFICIT.get(global) - ledger.getInsuranceCash());
+        return ledger.getInsuranceFund().getShortfall();
     }
 
     void measureGain(long account) {
@@ -69,8 +68,11 @@ final class Haircut {
         }
     }
 
-    /** Lets the fee account pay when no gain is left, and returns whether it paid anything. */
-    boolean collectFromFees() {
+    /** When no gain is left, the rest of the fund pays, and then the fee account. Returns whether either paid anything. */
+    boolean collectFromExchange() {
+        if (ledger.getInsuranceFund().drawBeyondCap()) {
+            return true;
+        }
         long amount = Math.min(getShortfall(), state.accounts.getCash(Limits.FEE_ACCOUNT_ID));
         if (amount > 0) {
             ledger.chargeHaircut(state.accounts.getAccount(Limits.FEE_ACCOUNT_ID), amount);

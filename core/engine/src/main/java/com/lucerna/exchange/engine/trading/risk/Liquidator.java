@@ -80,6 +80,8 @@ public final class Liquidator {
     int settlePosition(long settledPosition) {
         Market market = beginOrder(settledPosition, true);
         bankruptcyPriceTicks = market.getMarkTicks();
+        margin.evaluateAccount(account);
+        equity = margin.equity;
         return endOrder(market, deleveragePosition(market, market.getMarkTicks()));
     }
 
@@ -218,6 +220,7 @@ public final class Liquidator {
                     priceTicks,
                     Math.min(getPositionLots(), Math.abs(PositionRecord.LOTS.get(counterparty))));
             events.emitTradeEvent(trade, FillKind.DELEVERAGE, 0, 0, 0);
+            ledger.getInsuranceFund().updateClaim(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(counterparty)));
             ledger.applyFill(trade, counterparty, positionSide, FillKind.DELEVERAGE, 0, 0);
             if (priceTicks != market.getMarkTicks()) {
                 margin.holdGainsIfUnderMargin(counterparty);
@@ -244,10 +247,11 @@ public final class Liquidator {
     /** Books the liquidated account's side of the trade, and what the insurance fund pays for it. */
     private void fillAccount(FillKind kind, long penalty) {
         Market market = trade.market;
+        equity += trade.computeEquityChange(trade.takerSide) - penalty;
+        ledger.getInsuranceFund().setClaim(account, -equity);
         maintenanceMargin -= market.computeMaintenanceMargin(getPositionLots(), market.getMarkTicks());
         ledger.applyFill(trade, position, trade.takerSide, kind, 0, penalty);
         maintenanceMargin += market.computeMaintenanceMargin(getPositionLots(), market.getMarkTicks());
-        equity += trade.computeEquityChange(trade.takerSide) - penalty;
         equity += ledger.payInsurance(account, market.id, Math.min(-equity, computeShortfall()));
     }
 

@@ -161,7 +161,7 @@ public final class RiskScan {
     private void endPhase(int phase) {
         int nextPhase = switch (phase) {
             case SCANNING -> endScanning();
-            case MEASURING -> haircut.hasGains() || haircut.collectFromFees() ? COLLECTING : IDLE;
+            case MEASURING -> haircut.hasGains() || haircut.collectFromExchange() ? COLLECTING : IDLE;
             default -> beginScanning();
         };
         GlobalRecord.SCAN_PHASE.set(global, nextPhase);
@@ -207,6 +207,7 @@ public final class RiskScan {
 
     /** Returns whether the cursor advances. */
     private boolean visitAccount(long account, int positionCount) {
+        ledger.getInsuranceFund().updateClaim(account);
         if (positionCount == 0) {
             ledger.payInsurance(account, 0, -AccountRecord.CASH.get(account));
             haircut.recordEquity(AccountRecord.CASH.get(account));

@@ -1,0 +1,211 @@
+package com.lucerna.exchange.engine.trading.account;
+
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.protocol.Limits;
+
+/**
+ * Decides how much of the insurance fund may pay deficits, so that one market's price gap cannot empty it.
+ *
+ * <p>An account's unpaid deficit is its claim, which is charged once to the markets in which it lost. Each market draws
+ * its part into the reserve, up to a cap for each window, and haircuts supply the rest. Only the reserve pays. It never
+ * exceeds the fund's cash or the sum of the claims.
+ */
+public final class InsuranceFund {
+    public static final long MIN_WINDOW_MS = 1_000;
+    public static final long MAX_WINDOW_MS = 31 * 86_400_000L;
+
+    /** journal/insurance-cap.md has the draws from which this was chosen. */
+    private static final long DEFAULT_CAP_PPM = 500_000;
+
+    private static final long DEFAULT_WINDOW_MS = 86_400_000;
+    /** Sums saturate here, so that they stay within int64. */
+    private static final long MAX_TOTAL = 1L << 60;
+
+    private final ExchangeState state;
+    private final long global;
+    private final Accounts accounts;
+    private final MarginCalculator margin;
+
+    public InsuranceFund(ExchangeState state, MarginCalculator margin) {
+        this.state = state;
+        this.margin = margin;
+        global = state.global;
+        accounts = state.accounts;
+    }
+
+    public long getCapPpm() {
+        long capPpm = GlobalRecord.INSURANCE_CAP_PPM.get(global);
+        return capPpm == 0 ? DEFAULT_CAP_PPM : capPpm;
+    }
+
+    public long getWindowMs() {
+        long windowMs = GlobalRecord.INSURANCE_WINDOW_MS.get(global);
+        return windowMs == 0 ? DEFAULT_WINDOW_MS : windowMs;
+    }
+
+    /** Returns what one market may draw in the present window. The draws of that window do not lower it. */
+    public long computeCap() {
+        long drawnTotal = isWindowOpen() ? GlobalRecord.INSURANCE_DRAWN_TOTAL.get(global) : 0;
+        return Arithmetic.multiplyDivideDown(getFreeCash() + drawnTotal, getCapPpm(), Arithmetic.MILLION);
+    }
+
+    /** Returns what the market has drawn in the present window. */
+    public long getDrawnAmount(Market market) {
+        return isWindowOpen() ? MarketRecord.INSURANCE_DRAWN.get(market.record) : 0;
+    }
+
+    /** Returns the part of the last scan's deficits that the fund lacks or may not pay. */
+    public long getShortfall() {
+        long deficit = GlobalRecord.DEFICIT.get(global);
+        long unreservedClaims = Math.min(deficit, GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global)) - getReserve();
+        return Math.max(0, Math.max(deficit - accounts.getCash(Limits.INSURANCE_ACCOUNT_ID), unreservedClaims));
+    }
+
+    /** Sets the account's claim to its present deficit. It may replace the results of the margin calculator. */
+    public void updateClaim(long account) {
+        if (state.getRules().capsInsuranceByMarket()) {
+            setClaim(account, margin.meetsMaintenanceMargin(account) ? 0 : -margin.equity);
+        }
+    }
+
+    /** Sets the account's claim to {@code max(0, deficit)}. It must precede a fill that closes a position of the account. */
+    public void setClaim(long account, long deficit) {
+        long claimTotal = GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global);
+        if ((deficit <= 0 && claimTotal == 0) || !state.getRules().capsInsuranceByMarket()) {
+            return;
+        }
+        long change =
+                Math.min(Math.max(0, deficit) - AccountRecord.INSURANCE_CLAIM.get(account), MAX_TOTAL - claimTotal);
+        if (change == 0) {
+            return;
+        }
+        addToClaim(account, change);
+        if (AccountRecord.POSITION_COUNT.get(account) == 0) {
+            addToReserve(Math.clamp(change, 0, getFreeCash()));
+        } else {
+            addToReserve(divideAmongMarkets(account, change));
+        }
+    }
+
+    /** Takes up to {@code maxAmount} out of the reserve and the account's claim, and returns what the caller must pay. */
+    long takePayment(long account, long maxAmount) {
+        if (!state.getRules().capsInsuranceByMarket()) {
+            return Math.min(maxAmount, accounts.getCash(Limits.INSURANCE_ACCOUNT_ID));
+        }
+        if (maxAmount <= 0) {
+            return 0;
+        }
+        long payment = Math.min(maxAmount, Math.min(getReserve(), AccountRecord.INSURANCE_CLAIM.get(account)));
+        addToClaim(account, -payment);
+        addToReserve(-payment);
+        return payment;
+    }
+
+    void addToReserve(long amount) {
+        GlobalRecord.INSURANCE_RESERVE.set(
+                global, Math.clamp(getReserve() + amount, 0, GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global)));
+    }
+
+    /** Solvency precedes the cap, so the fund covers a shortfall that no gain can pay. Returns whether it covers any. */
+    public boolean drawBeyondCap() {
+        long amount = state.getRules().capsInsuranceByMarket() ? Math.min(getShortfall(), getFreeCash()) : 0;
+        addToReserve(amount);
+        return amount > 0;
+    }
+
+    /** Charges {@code change} to the account's markets by their losses, or else by notional. Returns the sum of their draws. */
+    private long divideAmongMarkets(long account, long change) {
+        if (change > 0 && !isWindowOpen()) {
+            openWindow();
+        }
+        long lossSum = sumWeights(account, /* isByLoss= */ true);
+        long remainingWeight = lossSum > 0 ? lossSum : sumWeights(account, /* isByLoss= */ false);
+        long remainingAmount = Math.abs(change);
+        long cap = computeCap();
+        long drawSum = 0;
+        for (int marketId = 0; remainingWeight > 0; ) {
+            marketId = Accounts.findNextPositionMarketId(account, marketId);
+            Market market = state.markets.getMarket(marketId);
+            long weight = computeWeight(account, market, lossSum > 0);
+            long part = Arithmetic.multiplyDivideDown(remainingAmount, weight, remainingWeight);
+            remainingAmount -= part;
+            remainingWeight -= weight;
+            market.prepareWrite();
+            drawSum +=
+                    change > 0 ? chargeMarket(market, part, cap, getFreeCash() - drawSum) : -refundMarket(market, part);
+        }
+        GlobalRecord.INSURANCE_DRAWN_TOTAL.set(
+                global, Math.clamp(GlobalRecord.INSURANCE_DRAWN_TOTAL.get(global) + drawSum, 0, MAX_TOTAL));
+        return drawSum;
+    }
+
+    /** Returns the part of {@code amount} that the market draws. */
+    private static long chargeMarket(Market market, long amount, long cap, long freeCash) {
+        long draw = Math.clamp(cap - MarketRecord.INSURANCE_DRAWN.get(market.record), 0, Math.min(amount, freeCash));
+        MarketRecord.INSURANCE_DRAWN.add(market.record, draw);
+        MarketRecord.INSURANCE_EXCESS.set(
+                market.record, Math.min(MAX_TOTAL, MarketRecord.INSURANCE_EXCESS.get(market.record) + amount - draw));
+        return draw;
+    }
+
+    /** Takes {@code amount} back from the market's excess first, and returns the part that lowers its draw. */
+    private static long refundMarket(Market market, long amount) {
+        long excessPart = Math.min(amount, MarketRecord.INSURANCE_EXCESS.get(market.record));
+        long refund = Math.min(amount - excessPart, MarketRecord.INSURANCE_DRAWN.get(market.record));
+        MarketRecord.INSURANCE_EXCESS.add(market.record, -excessPart);
+        MarketRecord.INSURANCE_DRAWN.add(market.record, -refund);
+        return refund;
+    }
+
+    private long sumWeights(long account, boolean isByLoss) {
+        long sum = 0;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            sum += computeWeight(account, state.markets.getMarket(marketId), isByLoss);
+        }
+        return sum;
+    }
+
+    /** The loss is that of the drift. A loss from the entry price would let a trader choose the market by trading. */
+    private long computeWeight(long account, Market market, boolean isByLoss) {
+        int lots = PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), market.id));
+        return isByLoss
+                ? Math.max(0, -GainHold.computeDriftValue(market, lots))
+                : market.getNotional(Math.abs(lots), market.getMarkTicks());
+    }
+
+    private void openWindow() {
+        GlobalRecord.INSURANCE_WINDOW_START_MS.set(global, state.getSteadyMs());
+        GlobalRecord.INSURANCE_DRAWN_TOTAL.set(global, 0);
+        for (Market market : state.markets.getListedMarkets()) {
+            market.updateField(MarketRecord.INSURANCE_DRAWN, 0);
+            market.updateField(MarketRecord.INSURANCE_EXCESS, 0);
+        }
+    }
+
+    private boolean isWindowOpen() {
+        long startMs = GlobalRecord.INSURANCE_WINDOW_START_MS.get(global);
+        return startMs != 0 && state.getSteadyMs() - startMs < getWindowMs();
+    }
+
+    private void addToClaim(long account, long amount) {
+        accounts.table.prepareWrite(account);
+        AccountRecord.INSURANCE_CLAIM.add(account, amount);
+        GlobalRecord.INSURANCE_CLAIM_TOTAL.add(global, amount);
+    }
+
+    private long getReserve() {
+        return GlobalRecord.INSURANCE_RESERVE.get(global);
+    }
+
+    private long getFreeCash() {
+        return accounts.getCash(Limits.INSURANCE_ACCOUNT_ID) - getReserve();
+    }
+}

@@ -1,0 +1,36 @@
+# A cap on each market's draw from the insurance fund
+
+## The problem
+
+[One owner of both sides of a gap](bugs/kb03-both-sides-of-a-gap.md) cannot be stopped. But one gap in a small market could empty the fund, and the next gap in any other market was then paid by haircuts.
+A cap does not lower that owner's profit. It moves the cost to the winners of that gap.
+
+## Options
+
+Only the last was built. The others failed on paper, on cases that are now in `InsuranceCapScenarioTest`.
+
+| Option | Verdict |
+| --- | --- |
+| Cap the payments of a market's liquidation fills | Those follow margin, not loss. What one market leaves unpaid passes to the account's next position, and so to a second cap. Settlements and halted markets have no such fills |
+| Divide a deficit by the losses from the entry prices | A trader creates such a loss in any market by trading with an accomplice |
+| Charge the whole deficit for good when the scan finds it | Old bids often absorb it. In the run with bids below, 95% of the fund would have been drawn for nothing |
+| Keep a claim for each account, divide each change of it by the losses since the gain hold began, and pay from one reserve | Chosen. The haircut is unchanged: it fills the reserve, where it filled the fund |
+
+The first idea was to take the cap from what was left of the fund. `crash.toml` can empty the fund through all its markets together, so they would have reached such a cap.
+The base is now the fund before the window's draws.
+
+A deficit that no gain can pay is drawn beyond the cap. Otherwise balances would be unpayable beside a full fund.
+
+## The default
+
+The accounts, positions and prices of `bench/workloads/crash.toml` ran on the engine alone, without stops or order flow. Draws are shares of the fund at the start.
+
+| Scale | Bids | Largest draw of a market | All markets |
+| --- | --- | --- | --- |
+| 1 | None | 15.2% | 100% |
+| 1 | 2 million, down to -25% | 1.0% | 4.5% |
+| 0.1 | None | 12.3% | 100% |
+| 0.02 | None | 13.1% | 100% |
+
+Half of the fund is over three times the largest draw, and leaves half for the other markets. A window of 24 hours gives an administrator time to halt the market or refill the fund.
+It is fixed, not sliding, so two gaps on either side of its end take three quarters.

@@ -1,0 +1,46 @@
+# Prices after an outage
+
+## The problem
+
+After an outage the markets get their prices one by one. An account with 42, long 1,000 in one market and short 1,000 in another, was bankrupt
+between two reports of the same fall of 5%. It lost its long, and its counterparty paid a haircut of 8.67 for a deficit that never existed.
+The same mix of prices had cancelled stop orders before, and had a special case for them.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| The scan skips an account that has an old mark | Not built. A true bankruptcy in a reported market would still cut the mixed gains of hedged accounts, rank them by mixed equity, and reach the fund first. Balances would depend on the order of reports |
+| Freeze all marks until every market has reported | Not built. Orders would be checked at prices known to be wrong, for 30 s if one market is dead |
+| No scan during the whole grace period | Not built. Every bankrupt account would lose on for 30 s after every outage |
+| Pause the whole scan until every position has a new mark. Stops and withdrawals wait only for their own account's marks | Chosen |
+
+The first guess was that a market is current with its first index after the outage. It is not, with several sources. After 6 s of a timeout of 10 s the median
+is still that of the old reports. After 12 s the first source decides alone, even the outlier that the median exists to ignore. So a mark carries the time of its oldest source.
+
+`ReportOrderPropertyTest` shuffles nine reports over up to 30 s, with and without a fund, and compares every account with a run that has all reports in one batch. It failed before the change.
+
+## Cost
+
+One halted market with open interest, or one source that does not return, delays all liquidations of bankrupt accounts until the end of the grace period.
+It also delays the stops and withdrawals of that market's holders. Gains stay held meanwhile. Outside a grace period the check reads one field a batch.
+
+Settlements at the administrator's prices mix old and new prices too, but not within a grace period. `settle-market` now takes all markets in one input.
+
+## Funding
+
+An outage across a funding time dropped that interval's funding, because the first batch found the index stale. `FundingOutageScenarioTest` confirmed it.
+Waiting for the next price would let traders close first, and would charge positions that were opened after the funding time. So the payment is made
+at once, at the last index. A market without reports takes no samples, so it makes at most one such payment, of at most half the maintenance margin.
+
+## Whether a large gap leaves accounts under their margin
+
+A load test breached 75,000 accounts and reported only 24,255 as liquidated, from a stream of fills that had a gap. Its accounts and positions were loaded into the engine alone:
+1,001,000 accounts, 3,249,115 positions and 256 markets, which all fall by 13%. There was no other order flow. Every account was then queried.
+
+| Bids in the books | Under the margin | Liquidated | Under it once no work is pending | Batches | Deleveraging steps |
+| --- | --- | --- | --- | --- | --- |
+| None | 74,905 | 74,905 | 0 | 33,791 | 740,231 |
+| 3 million, down to -25% | 74,905 | 74,905 | 0 | 35,128 | 22,021 |
+
+So the engine misses no account. Liquidating them within 5 s takes 7,000 batches a second at this budget. `PriceGapTest` checks the same property on a smaller state.

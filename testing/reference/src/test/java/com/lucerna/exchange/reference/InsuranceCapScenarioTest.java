@@ -1,0 +1,200 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
+import com.lucerna.exchange.protocol.sbe.BalanceReason;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The fund has 2,000, so by default each of three markets may draw 1,000 a day. A and C have 1,000 each, and B is their counterparty. */
+final class InsuranceCapScenarioTest extends ScenarioSupport {
+    private static final long DAY_MS = 86_400_000;
+
+    @BeforeEach
+    void fundAccounts() {
+        driver.administerExchange(new MarketParameters(2).encodeCommand(), new MarketParameters(3).encodeCommand());
+        reportPrice(2, 100);
+        reportPrice(3, 100);
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(2_000));
+        createTrader(A, 1_000);
+        createAmpleTraders(B);
+        createTrader(C, 1_000);
+    }
+
+    @Test
+    void gapInOneMarketLeavesTheRestOfTheFundToOthers() {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, B, 100, 100);
+        reportPrice(1, 60);
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
+
+        reportPrice(2, 82);
+        checkOutcome(/* fundCash= */ 200, /* haircut= */ 0);
+        checkDraws(1_000, 800, 0);
+        assertThat(driver.queryExchange().insuranceCap()).isEqualTo(convertToCash(1_000));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"86399999, 1000, 600", "86400000, 600, 200"})
+    void gapsShareTheCapUntilTheWindowEnds(long intervalMs, int fundCash, int haircut) {
+        executeTrade(A, B, 100, 100);
+        reportPrice(1, 82);
+        checkOutcome(/* fundCash= */ 1_200, /* haircut= */ 0);
+
+        driver.advanceTime(intervalMs);
+        executeTrade(C, B, 100, 82);
+        reportPrice(1, 64);
+        checkOutcome(fundCash, haircut);
+    }
+
+    /** A loses 2,100 in market 1 and 700 in market 2. Its largest position, which is closed first, gains. */
+    @Test
+    void crossMarginDeficitIsDividedByTheLosses() {
+        executeTrade(1, A, B, 30, 100);
+        executeTrade(2, A, B, 20, 100);
+        executeTrade(3, A, B, 50, 100);
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, 3_000L, 2, 6_500L, 3, 10_400L)));
+
+        checkOutcome(/* fundCash= */ 600, /* haircut= */ 200);
+        checkDraws(1_000, 400, 0);
+    }
+
+    @Test
+    void earlierLossInAnotherMarketOpensNoSecondCap() {
+        executeTrade(2, A, B, 10, 140);
+        executeTrade(1, A, B, 50, 100);
+        reportPrice(1, 50);
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 900);
+        checkDraws(1_000, 0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"75, 1000, 500", "85, 500, 0", "90, 0, 0"})
+    void deficitThatTheBookAbsorbsIsNotDrawn(int bidPrice, int draw, int haircut) {
+        executeTrade(A, B, 100, 100);
+        placeOrder(B, Side.BUY, 50, bidPrice);
+        placeOrder(B, Side.BUY, 50, bidPrice);
+        reportPrice(1, 60);
+
+        checkOutcome(2_000 - draw, haircut);
+        checkDraws(draw, 0, 0);
+    }
+
+    /** The scan visits A before its counterparty, and C after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {A, C})
+    void settlementIsCapped(int accountId) {
+        executeTrade(accountId, B, 100, 100);
+        driver.administerExchange(Commands.encodeSettleMarket(1, convertToTicks(72)));
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 800);
+    }
+
+    @Test
+    void deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld() {
+        bankruptInHaltedMarket();
+        assertThat(takeHaircutTotal()).isEqualTo(convertToCash(500));
+        reportPrice(2, 101);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 0);
+    }
+
+    @Test
+    void depositOfTheDebtorReturnsTheDraw() {
+        bankruptInHaltedMarket();
+        checkDraws(1_000, 0, 0);
+        driver.depositCash(A, convertToCash(1_200));
+
+        checkDraws(300, 0, 0);
+    }
+
+    /** Rules version 4 has released the gains. */
+    @Test
+    void fundPaysBeyondTheCapWhenNoGainIsLeft() {
+        executor.setRulesVersion(RulesVersion.V4);
+        bankruptInHaltedMarket();
+        executor.setRulesVersion(RulesVersion.V5);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        checkOutcome(/* fundCash= */ 500, /* haircut= */ 0);
+    }
+
+    @Test
+    void returnToRulesVersion4PaysAnOpenClaim() {
+        bankruptInHaltedMarket();
+        executor.setRulesVersion(RulesVersion.V4);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 500);
+        assertThatThrownBy(() -> driver.administerExchange(Commands.encodeInsuranceCap(1, DAY_MS)))
+                .hasMessageContaining("MALFORMED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 1800, 2800", "1000000, 0, 1000"})
+    void administratorSetsTheCap(int capPpm, int fundCash, int haircut) {
+        driver.administerExchange(Commands.encodeInsuranceCap(capPpm, DAY_MS));
+        executeTrade(A, B, 100, 100);
+        reportPrice(1, 60);
+
+        checkOutcome(fundCash, haircut);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000", "1000001, 1000", "1, 999", "1, 2678400001"})
+    void settingOutOfRangeChangesNothing(int capPpm, long windowMs) {
+        assertThatThrownBy(() -> driver.administerExchange(Commands.encodeInsuranceCap(capPpm, windowMs)))
+                .hasMessageContaining("INVALID_PARAMETER");
+
+        assertThat(driver.queryExchange().insuranceCapPpm()).isEqualTo(500_000);
+        assertThat(driver.queryExchange().insuranceWindowMs()).isEqualTo(DAY_MS);
+    }
+
+    /** Leaves A with a deficit of 1,500 from funding. */
+    private void bankruptInHaltedMarket() {
+        executeTrade(A, B, 100, 100);
+        var funding = Commands.encodeSettleFunding(1, 50_000_000);
+        driver.administerExchange(
+                Commands.encodeMarketMode(1, MarketMode.HALTED), funding, funding, funding, funding, funding);
+        driver.drainPendingWork();
+    }
+
+    private void checkOutcome(int fundCash, int haircut) {
+        driver.drainPendingWork();
+        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).as("fundCash").isEqualTo(convertToCash(fundCash));
+        assertThat(takeHaircutTotal()).as("haircut").isEqualTo(convertToCash(haircut));
+        assertThat(Math.min(
+                        driver.queryAccount(A).equity(), driver.queryAccount(C).equity()))
+                .as("lowest equity")
+                .isZero();
+    }
+
+    private void checkDraws(int... expectedDraws) {
+        for (int index = 0; index < expectedDraws.length; index++) {
+            assertThat(driver.queryMarket(index + 1).insuranceDrawn())
+                    .as("draw of market=%d", index + 1)
+                    .isEqualTo(convertToCash(expectedDraws[index]));
+        }
+    }
+
+    private long takeHaircutTotal() {
+        return takeMessages(BalanceEventDecoder.class).stream()
+                .filter(event -> event.reason() == BalanceReason.HAIRCUT)
+                .mapToLong(event -> -event.amount())
+                .sum();
+    }
+}
