@@ -231,7 +231,7 @@ test("tells a retry from another order under the same client order id (P2)", asy
   await assert.rejects(reduce(0.4, "reduce"), { code: -4116 });
   const cut = await reduce(5, "cut");
   assert.deepEqual(pickFields(cut, "status origQty executedQty"), ["EXPIRED", "1.400", "0.900"]);
-  assert.deepEqual(await reduce(5, "cut"), cut);
+  assert.deepEqual(await reduce(5, "cut"), { ...cut, isRetry: true });
   await assert.rejects(reduce(1.4, "cut"), { code: -4116 });
   assert.equal(await readPosition(taker), 0.5);
 
@@ -296,7 +296,7 @@ test("executes an order once that is retried after 12 s without a majority (P2)"
     assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1007);
     await cancel;
     await pause;
-    assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1007);
+    assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1008);
     const refusal = await fetch(createSignedOrder(taker, takerAccount, { ...order, newClientOrderId: "refused" }));
     assert.deepEqual([refusal.status, refusal.headers.get("Retry-After")], [503, "1"]);
   } finally {
