@@ -74,3 +74,6 @@ a cache of unknown outcomes in each gateway. The comparison used the order's pre
 The result code stays `DUPLICATE_CLIENT_ORDER_ID`, with a new flag, so released gateways work as before. Without that flag, as under
 earlier rules, a new gateway answers -4116: true, and never a second execution or a false success. Keeping the comparison for those
 rules was the alternative. Without the cache, a retry that meets no majority is refused at the first gateway as it was at all others.
+
+The web API's part went from 232 lines to 123. The engine grew by 304, because the rejections of rules version 4 must stay for its
+replay. The estimate was 300 fewer in all.

@@ -29,3 +29,6 @@ markets that are not live, and applies to reducing orders. All four seeds of `En
 
 The dry run and the reference engine counted steps differently: the production engine left out the removal of a reduce-only maker order's
 excess. So a fill-or-kill order at its step limit could fill in part. Earlier rules keep that, for their replay.
+
+With the close reasons, the engine grew by 386 lines; the deadline stays for rules version 4 in `LegacyTriggerDeferral`. The bound's time
+was not measured. While any market is not live, it also visits each of the account's positions.
