@@ -10,7 +10,6 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-sdk-05](bugs/fifth-sdk-05-partial-ticker-during-replay.md) | open | A restarted gateway serves a partial ticker while fills are replayed |
 | [fifth-servers-01](bugs/fifth-servers-01-accept-loss-exceeds-mirror-body.md) | open | A very large loss cannot be accepted with a separate mirror |
 | [fifth-time-02](bugs/fifth-time-02-expired-deferral-deadline.md) | fixed | A stop with an expired deferral deadline does not wait |
-| [fifth-time-03](bugs/fifth-time-03-restart-beyond-a-fast-clock.md) | open | A restart with a clock beyond a fast one moves the median at once |
 | [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
 | [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
@@ -26,9 +25,6 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [kb23-long-replay](bugs/kb23-long-replay.md) | open | A resume of over 131,072 events gets a gap although the operator holds them |
 | [kb25](bugs/kb25-inputs-without-trader-signature.md) | open | Inputs carry no trader's signature |
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | open | A restore makes revoked keys valid again |
-| [lead-clock-step-cancels-absent-session](bugs/lead-clock-step-cancels-absent-session.md) | open | A forward step of the clocks counts toward the disconnect grace period |
-| [lead-request-lifetime](bugs/lead-request-lifetime.md) | open | A request that is stamped during a wrong clock step keeps that step as its lifetime |
-| [lead-restart-between-two-clocks](bugs/lead-restart-between-two-clocks.md) | open | A restart confirms a step that is smaller than the error of a fast clock |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | fixed | A stop order is cancelled with `MARGIN` after a gap in the prices |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
@@ -91,6 +87,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [fifth-sdk-07](bugs/fifth-sdk-07-second-live-watcher-needs-archive.md) | fixed | `watchAccount(0, ...)` on a subscribed session needs an archive |
 | [fifth-servers-02](bugs/fifth-servers-02-receipt-names-wrong-funding.md) | fixed | A funding from 0.1.0 is deposited twice after an accepted loss |
 | [fifth-time-01](bugs/fifth-time-01-remainder-counts-twice.md) | fixed | The remainder of a corrected step counts twice |
+| [fifth-time-03](bugs/fifth-time-03-restart-beyond-a-fast-clock.md) | fixed | A restart with a clock beyond a fast one moves the median at once |
 | [fifth-time-04](bugs/fifth-time-04-changing-step-is-confirmed.md) | fixed | A step that grows, overshoots or shrinks in small parts is confirmed |
 | [flaky-archive-hole-test](bugs/flaky-archive-hole-test.md) | fixed | `ArchiveHoleTest` sometimes finds no hole |
 | [found-clients-01](bugs/found-clients-01-pause-expires-later-commands.md) | fixed | After a pause of the client, later commands expire for seconds |
@@ -194,6 +191,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [lead-approval-keeps-old-addresses](bugs/lead-approval-keeps-old-addresses.md) | fixed | A repeated approval signs the old addresses |
 | [lead-archived-position-after-rollback](bugs/lead-archived-position-after-rollback.md) | fixed | A position of a replaced history releases new entries |
 | [lead-bundle-drops-revoked-key-ids](bugs/lead-bundle-drops-revoked-key-ids.md) | fixed | A bundle undoes a merged list of revoked keys |
+| [lead-clock-step-cancels-absent-session](bugs/lead-clock-step-cancels-absent-session.md) | fixed | A forward step of the clocks counts toward the disconnect grace period |
 | [lead-concurrent-close](bugs/lead-concurrent-close.md) | fixed | `close()` throws when two threads call it |
 | [lead-diff-ignores-damage](bugs/lead-diff-ignores-damage.md) | fixed | `diff` exits with 0 on damaged data |
 | [lead-early-epoch](bugs/lead-early-epoch-advances-handoff.md) | fixed | An early epoch for a lagging operator brings an announced handoff forward |
@@ -213,7 +211,9 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [lead-recovering-operator-raises-archive-alarm](bugs/lead-recovering-operator-raises-archive-alarm.md) | fixed | An operator without peers says that no archive has its entries |
 | [lead-reduced-window](bugs/lead-reduced-window-stops-sessions.md) | fixed | A session stops while 2^27 results are stored |
 | [lead-refused-receipt-ignored](bugs/lead-refused-receipt-ignored.md) | fixed | An operator ignores every refusal of its receipt |
+| [lead-request-lifetime](bugs/lead-request-lifetime.md) | fixed | A request that is stamped during a wrong clock step keeps that step as its lifetime |
 | [lead-restart-after-replaced-certificate](bugs/lead-restart-after-replaced-certificate.md) | fixed | A rolling restart stops the only gateway with a valid certificate |
+| [lead-restart-between-two-clocks](bugs/lead-restart-between-two-clocks.md) | fixed | A restart confirms a step that is smaller than the error of a fast clock |
 | [lead-restart-confirms-step](bugs/lead-restart-confirms-clock-step.md) | fixed | A rolling restart confirms a step of the clocks early |
 | [lead-restore-from-abandoned-history](bugs/lead-restore-from-abandoned-history.md) | fixed | `restore` accepts a source that the registry contradicts |
 | [lead-restored-administrator-directory](bugs/lead-restored-administrator-directory.md) | fixed | A restored administrator's directory blocks bundles, or revives a retired secret |

@@ -1,6 +1,6 @@
 # fifth-time-03: a restart with a clock beyond a fast one moves the median at once
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester, on real processes.
 
@@ -8,6 +8,6 @@ State: open.
 
 **Cause.** No running peer reports a step, so `LogClock.recordStartingPeerTime` takes the starting clock as confirmed. Two of the three clocks are then wrong.
 
-**No fix was tried.**
+**Fix.** [Steady time](../steady-time.md): steps are detected in the median, so this one waits for its confirmation, and no timer follows it.
 
 **Test.** `LogClockRestartTest.slowRestartWithAClockBeyondAFastOneMovesNoMedian`.

@@ -1,6 +1,6 @@
 # lead-request-lifetime: a request that is stamped during a wrong clock step keeps that step as its lifetime
 
-State: open.
+State: fixed.
 
 An independent model tester suspected it, and a scenario test confirmed it.
 
@@ -9,9 +9,8 @@ It still executes at most once, in order, and only on its session's present conn
 
 **Cause.** Clients and gateways stamp requests with the leader's `latest`, and `expiresAtMs` is an absolute time.
 
-**Options.** No fix has been built. Stamping with `earliest` expires every request during a step, which stops trading for up to 10 minutes after each suspension. The engine cannot shorten such an expiry after the undo,
-because the same bytes are a request that a client gave a lifetime of an hour. A fix needs a request to name the time at which it was stamped, which clients of the releases do not send.
+**Fix.** Under rules version 5, gateways and the SDK stamp requests with [request time](../steady-time.md#request-lifetimes), which never goes back.
 
-**Cost.** None.
+**Cost.** One field in three messages. A positive `expiresAtMs`, which earlier SDKs send, is still a wall time.
 
-**Test.** `ClockScenarioTest.requestThatWasStampedDuringAnUndoneStepExpiresAfterItsLifetime` is the expected failure.
+**Tests.** `ClockScenarioTest.requestThatWasStampedDuringAnUndoneStepExpiresAfterItsLifetime` and `SteadyTimeTest.requestThatWaitsInAGatewayWhileAStepIsUndoneExpiresAfterItsLifetime`.

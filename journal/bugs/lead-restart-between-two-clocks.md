@@ -1,8 +1,6 @@
 # lead-restart-between-two-clocks: a restart confirms a step that is smaller than the error of a fast clock
 
-State: open.
-
-The reported case is fixed. What stays open is a fast clock whose error is within 500 ms of the step.
+State: fixed.
 
 An independent model tester read it in the code, and a unit test confirmed it. It was not run on real processes.
 
@@ -15,10 +13,7 @@ An independent model tester read it in the code, and a unit test confirmed it. I
 **A second defect.** The nearest peer could be a stopped one whose confirmed time had been outvoted and dropped. The marker for an unknown clock then overflowed, and became the operator's confirmed time.
 Now only peers with a known confirmed time count. It was never released.
 
-**What is left.** If the error equals the step, the starting operator agrees with the fast clock. If that one has not stepped too, the samples are those of two right clocks beside a slow one that was just corrected.
-Adopting the peer's step there would let one wrong clock move the median, so it was not tried. Nor was letting one peer's reported median overrule a majority of the clocks.
+**The final fix.** That left a fast clock whose error equals the step. With [steady time](../steady-time.md), a starting operator copies the cluster's confirmed time, and the rules above are deleted.
 
-**Cost.** If no peer [reports its median](fifth-record-01-restart-adopts-slow-peer.md), an operator that starts with a right clock, beside a fast peer and a slow one that is being corrected, now counts that correction as an unconfirmed step too, for at most 10 minutes.
-
-**Tests.** `LogClockTest.startDuringAStepConfirmsNothingBesideAClockThatIsFurtherAhead` and `startIgnoresAStoppedPeerWhoseConfirmedTimeWasOutvoted` failed before the fix.
-`LogClockTest.startDuringAStepConfirmsNothingBesideAClockThatIsAheadByTheStep` is the expected failure.
+**Tests.** `LogClockTest.startDuringAStepConfirmsNothingBesideAClockThatIsFurtherAhead`, `startIgnoresAStoppedPeerWhoseConfirmedTimeWasOutvoted` and
+`startDuringAStepConfirmsNothingBesideAClockThatIsAheadByTheStep`.
