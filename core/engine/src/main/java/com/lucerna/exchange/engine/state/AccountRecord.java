@@ -8,7 +8,7 @@ import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.memory.RecordType;
 import java.util.List;
 
-/** An account. Placing or cancelling an order touches only the first cache line. */
+/** An account. Cancelling an order touches only the first cache line. */
 public final class AccountRecord {
     public static final Layout LAYOUT = new Layout("account", 128);
     public static final RecordType TYPE = LAYOUT.createType();

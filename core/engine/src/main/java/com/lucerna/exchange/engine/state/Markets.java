@@ -4,7 +4,6 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
-import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -40,8 +39,10 @@ public final class Markets {
     /** The markets whose mark or parameters have changed since their envelope was centered. */
     private final IdSet offCenterIds;
 
-    /** The markets that can have positions, unless they stay live forever. The key is (last live time, id). */
-    private final SortedIndex marketByLiveTime;
+    /** The last live time of each market that can have positions. */
+    private final MarketTimeIndex liveTimes;
+
+    final MarketTimeIndex markSourceTimes;
 
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
     private long fundingScheduleStartMs;
@@ -57,7 +58,8 @@ public final class Markets {
         Arrays.setAll(shards, _ -> new MarketState(store, orders, levelStorage));
         levelPages = shards[0].levelPages;
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
-        marketByLiveTime = new SortedIndex(treeNodes);
+        liveTimes = new MarketTimeIndex(treeNodes);
+        markSourceTimes = new MarketTimeIndex(treeNodes);
         changedMarkets = new MarketSet(store, "changed markets", this::getMarket);
         triggerCandidates = new MarketSet(store, "trigger candidates", this::getMarket);
     }
@@ -147,6 +149,7 @@ public final class Markets {
     /** Rebuilds what is derived from the market's parameters. */
     public void reloadParameters(Market market) {
         market.loadTiers();
+        indexMarkSourceTime(market);
         listSettlingMarkets();
         indexLiveTime(market);
         offCenterIds.addId(market.id);
@@ -172,19 +175,16 @@ public final class Markets {
 
     /** Returns true only if no account has a position in a market that is not live. */
     public boolean areAllLive(long nowMs) {
-        return marketByLiveTime.isEmpty() || nowMs <= marketByLiveTime.getFirstMajor();
+        return nowMs <= liveTimes.getMinTimeMs();
     }
 
     private void indexLiveTime(Market market) {
         boolean canHavePositions = market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
-        long liveUntilMs = canHavePositions ? market.getLiveUntilMs() : Long.MAX_VALUE;
-        if (market.indexedLiveUntilMs != Long.MAX_VALUE) {
-            marketByLiveTime.removeEntry(market.indexedLiveUntilMs, market.id);
-        }
-        market.indexedLiveUntilMs = liveUntilMs;
-        if (liveUntilMs != Long.MAX_VALUE) {
-            marketByLiveTime.addEntry(liveUntilMs, market.id, market.id);
-        }
+        liveTimes.setTime(market.id, canHavePositions ? market.getLiveUntilMs() : MarketTimeIndex.NO_TIME);
+    }
+
+    void indexMarkSourceTime(Market market) {
+        markSourceTimes.setTime(market.id, MarketRecord.MARK_SOURCE_TIME_MS.get(market.record));
     }
 
     /** Must follow each update of the index. */
@@ -280,6 +280,7 @@ public final class Markets {
         for (Market market : listedMarkets) {
             market.prepareWrite();
             MarketRecord.CODEC.clearLaterFields(market.record, rulesVersion);
+            indexMarkSourceTime(market);
         }
     }
 

@@ -26,13 +26,13 @@ public final class OutagePrices {
             }
         }
         MarketRecord.MARK_SOURCE_TIME_MS.set(record, oldestTimeMs);
+        state.markets.indexMarkSourceTime(market);
     }
 
     /** A settlement price is final, so it is never outdated. */
     public static boolean isOutdated(ExchangeState state, Market market) {
         return isProtectionActive(state)
-                && MarketRecord.MARK_SOURCE_TIME_MS.get(market.record)
-                        < GlobalRecord.GRACE_END_TIME_MS.get(state.global) - OutageGrace.GRACE_MS
+                && MarketRecord.MARK_SOURCE_TIME_MS.get(market.record) < getOutageEndMs(state)
                 && !market.isRetired();
     }
 
@@ -50,14 +50,15 @@ public final class OutagePrices {
 
     /** Returns whether any account has a position with an outdated mark. */
     public static boolean hasOutdatedOpenInterest(ExchangeState state) {
-        if (isProtectionActive(state)) {
-            for (Market market : state.markets.getListedMarkets()) {
-                if (MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0 && isOutdated(state, market)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return isProtectionActive(state)
+                && state.markets.markSourceTimes.hasMarketBefore(getOutageEndMs(state), marketId -> {
+                    Market market = state.markets.getMarket(marketId);
+                    return MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0 && isOutdated(state, market);
+                });
+    }
+
+    private static long getOutageEndMs(ExchangeState state) {
+        return GlobalRecord.GRACE_END_TIME_MS.get(state.global) - OutageGrace.GRACE_MS;
     }
 
     private static boolean isProtectionActive(ExchangeState state) {

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.memory.IndexArray;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
+import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -225,7 +226,7 @@ final class InputPrefetcher {
         StoredResults results = sessions.results;
         for (long entry = frames; entry < framesEnd; entry += ENTRY_BYTES) {
             long session = SESSION.get(entry);
-            Prefetcher.touchRecord(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
+            AccountRecord.prefetchBothLines(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
             results.prefetchLines(
                     session, WireFields.getConfirmedSequence(MESSAGE.get(entry)), COMMAND_COUNT.get(entry));
         }
