@@ -10,11 +10,11 @@ import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import java.math.BigDecimal;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +65,10 @@ final class AccountReader {
         return units;
     }
 
-    BitSet listAccountsWithVoidedOrders() {
-        var accountIds = new BitSet();
-        for (int accountId; (accountId = engine.findAccountWithVoidedOrders(accountIds.length())) >= 0; ) {
-            accountIds.set(accountId);
+    IntHashSet listAccountsWithVoidedOrders() {
+        var accountIds = new IntHashSet();
+        for (int accountId = -1; (accountId = engine.findAccountWithVoidedOrders(accountId + 1)) >= 0; ) {
+            accountIds.add(accountId);
         }
         return accountIds;
     }

@@ -13,7 +13,6 @@ import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +44,8 @@ public final class HistoryIndexer implements Agent {
     private static final long RETRY_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** The index holds the outputs of every entry up to this one. */
-    public record IndexedState(long position, long timeMs, BitSet accountsWithVoidedOrders) {
-        static final IndexedState NONE = new IndexedState(0, 0, new BitSet());
+    public record IndexedState(long position, long timeMs, IntHashSet accountsWithVoidedOrders) {
+        static final IndexedState NONE = new IndexedState(0, 0, new IntHashSet());
 
         /** After a restore the cluster reuses positions, but at later times. */
         boolean hasReached(long minPosition, long minTimeMs) {
@@ -54,7 +54,7 @@ public final class HistoryIndexer implements Agent {
 
         /** A mass cancel is acknowledged before its orders' last events, and the index shows them as open until then. */
         public boolean isCurrent(HistoryKind kind, int accountId) {
-            return kind != HistoryKind.ORDERS || accountId < 0 || !accountsWithVoidedOrders.get(accountId);
+            return kind != HistoryKind.ORDERS || accountId < 0 || !accountsWithVoidedOrders.contains(accountId);
         }
     }
 
