@@ -208,11 +208,10 @@ public final class Controller implements AutoCloseable {
     }
 
     private void settleFunding(double rateBps) {
-        var commands = new AdminCommands();
-        context.plan()
-                .getMarkets()
-                .forEach(market -> commands.settleFunding(market.marketId(), Math.round(rateBps * 1e5)));
-        administrator.administer(commands);
+        var markets = context.plan().getMarkets();
+        administrator.administerEach(
+                markets.size(),
+                (commands, index) -> commands.settleFunding(markets.get(index).marketId(), Math.round(rateBps * 1e5)));
         administrator.runTask(() -> {
             if (liquidations != null) {
                 liquidations.applyFunding(rateBps);
