@@ -10,6 +10,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * {@link #getBuffer()}. Not thread-safe.
  */
 public final class OutputBuffer {
+    private static final long ARRAY_BASE_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+
     private byte[] array;
     private final UnsafeBuffer buffer;
     private int length;
@@ -47,7 +49,7 @@ public final class OutputBuffer {
     /** Appends whole records from {@code byteCount} bytes of native memory at {@code address}. */
     public void appendRecords(long address, int byteCount) {
         int offset = extendArray(byteCount);
-        UnsafeApi.copyMemory(null, address, array, UnsafeApi.arrayBaseOffset(byte[].class) + offset, byteCount);
+        UnsafeApi.copyMemory(null, address, array, ARRAY_BASE_OFFSET + offset, byteCount);
     }
 
     /** Returns the previous length. */

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,50 @@ final class GlobalLimitsTest {
         executor.setRulesVersion(RulesVersion.V5);
         driver.administerExchange(Commands.encodeIssueKey(MAX_KEYS + 1, 1, 1));
         assertThat(executor.getEngine().getMinRulesVersion()).isEqualTo(RulesVersion.V5);
+    }
+
+    @Test
+    void refusesAFirstWithdrawalThatNoCheckpointCouldList() throws ReflectiveOperationException {
+        driver.createTraders(List.of(ACCOUNT_ID, ACCOUNT_ID + 1), 100);
+        assertThat(sendCommand(Commands.encodeWithdraw(1))).isEqualTo(ResultCode.OK);
+        executor.restoreFromSnapshot();
+        var accounts = getState().accounts;
+        int accountCount = 1;
+        while (accounts.tryAddWithdrawingAccount()) {
+            accountCount++;
+        }
+
+        assertThat(accountCount).isEqualTo(1 << 22);
+        assertThat(driver.sendCommand(ACCOUNT_ID + 1, Commands.encodeWithdraw(1))
+                        .code())
+                .isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(driver.queryAccount(ACCOUNT_ID + 1).cash()).isEqualTo(100);
+        assertThat(sendCommand(Commands.encodeWithdraw(1))).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void accountsThatTryEveryMarketLeaveABoundedNumberOfPositionRecords() {
+        List<Integer> accountIds = IntStream.range(2, 1_500).boxed().toList();
+        driver.createTraders(accountIds, 1);
+        for (int marketId = 1; marketId <= Limits.MAX_MARKET_ID; marketId++) {
+            driver.administerExchange(new MarketParameters(marketId).encodeCommand());
+        }
+        List<List<EncodedMessage>> frames = IntStream.rangeClosed(1, Limits.MAX_MARKET_ID)
+                .mapToObj(marketId -> Commands.encodeDeadManSwitch(marketId, 0))
+                .gather(Gatherers.windowFixed(FRAME_SIZE))
+                .toList();
+        for (int accountId : accountIds) {
+            frames.forEach(frame -> executeUnobserved(driver.encodeNextRequests(accountId, frame)));
+        }
+
+        // All 3 million records would take 400 MB.
+        assertThat(executor.getEngine().getStateBytes()).isLessThan(200_000_000);
+    }
+
+    private ExchangeState getState() throws ReflectiveOperationException {
+        Field stateField = executor.getEngine().getClass().getDeclaredField("state");
+        stateField.setAccessible(true);
+        return (ExchangeState) stateField.get(executor.getEngine());
     }
 
     @Test
@@ -130,11 +175,9 @@ final class GlobalLimitsTest {
 
     /** Replaces 6 GiB of results. {@link #reducesTheWindowWhileTooManyResultsAreStored} stores them. */
     private void setStoredResultCount(int resultCount) throws ReflectiveOperationException {
-        Field stateField = executor.getEngine().getClass().getDeclaredField("state");
         Field countField = StoredResults.class.getDeclaredField("resultCount");
-        stateField.setAccessible(true);
         countField.setAccessible(true);
-        countField.setInt(((ExchangeState) stateField.get(executor.getEngine())).sessions.results, resultCount);
+        countField.setInt(getState().sessions.results, resultCount);
     }
 
     private List<ResultCode> sendRequests(long firstSequence, List<EncodedMessage> commands) {

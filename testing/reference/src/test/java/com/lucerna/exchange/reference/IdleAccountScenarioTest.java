@@ -36,7 +36,7 @@ final class IdleAccountScenarioTest extends ScenarioSupport {
         executeTrade(A, B, 1, 100);
         executeTrade(B, A, 1, 100);
         placeOrder(C, Side.BUY, 90, 99.99);
-        assertThat(runScan()).isEqualTo(2);
+        assertThat(runScan()).isEqualTo(3);
 
         for (int count = 0; count < IDLE_CHECK_INTERVAL_SCANS; count++) {
             runScan();

@@ -36,6 +36,7 @@ public final class Markets {
     private Market[] settlingMarkets = {};
     private int envelopeVersion = 1;
     private int fundingVersion = 1;
+    private long allLiveUntilMs = MarketTimeIndex.NO_TIME;
     /** The markets whose mark or parameters have changed since their envelope was centered. */
     private final IdSet offCenterIds;
 
@@ -175,12 +176,13 @@ public final class Markets {
 
     /** Returns true only if no account has a position in a market that is not live. */
     public boolean areAllLive(long nowMs) {
-        return nowMs <= liveTimes.getMinTimeMs();
+        return nowMs <= allLiveUntilMs;
     }
 
     private void indexLiveTime(Market market) {
         boolean canHavePositions = market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
         liveTimes.setTime(market.id, canHavePositions ? market.getLiveUntilMs() : MarketTimeIndex.NO_TIME);
+        allLiveUntilMs = liveTimes.getMinTimeMs();
     }
 
     void indexMarkSourceTime(Market market) {

@@ -210,7 +210,7 @@ final class RiskScan {
         state.insurance.setClaim(account, -account.computeEquity());
         List<Position> positions = account.getNonzeroPositions();
         boolean isRoutine = state.hasRules(RulesVersion.V5) && !state.solvency.isHolding;
-        budget -= isRoutine ? 3 + 4 * (positions.size() / 64) : positions.size();
+        budget -= isRoutine ? 5 + 6 * (positions.size() / 64) : positions.size();
         for (Position position : positions) {
             if (position.fundingIndex != position.market.fundingIndex) {
                 budget -= SETTLEMENT_COST;

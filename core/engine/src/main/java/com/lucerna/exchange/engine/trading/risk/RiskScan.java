@@ -39,9 +39,9 @@ public final class RiskScan {
     private static final int URGENT_SLICE_BUDGET = 2_048;
 
     /** Independent of the fills before it, so that the accounts of a routine slice are known before its batch executes. */
-    private static final int ROUTINE_VISIT_COST = 4;
+    private static final int ROUTINE_VISIT_COST = 6;
 
-    /** A larger account costs several visits, which bounds a slice at 4,096 positions. */
+    /** A larger account costs several visits, which bounds a slice at a few thousand positions. */
     private static final int POSITIONS_PER_ROUTINE_VISIT = 64;
 
     /** The other scans leave the set of scanned accounts as it is, for the same reason. */
