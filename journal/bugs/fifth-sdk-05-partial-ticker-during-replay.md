@@ -1,6 +1,6 @@
 # fifth-sdk-05: a restarted gateway serves a partial ticker while fills are replayed
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -8,6 +8,8 @@ Found by an independent model tester, on real processes.
 
 **Cause.** If an operator can replay every fill, there is no gap and no backfill. `Tickers.handleFeedStart` enables the ticker at the subscription's reply, before the replayed fills have arrived.
 
-**Not fixed.** No fix was attempted. `Tickers` needs to know where the replay ends. A backfill at every start would instead refuse active markets for up to a minute, and does not help without an archive.
+**Fix.** At each start of the feed, `Tickers` reads the input position, and refuses the ticker until the feed reports that position.
 
-**Test.** `TickerTest.servesNoPartialVolumeWhileTheFeedReplaysFills`, an expected failure. With a fix, its scripted shard must also announce the replay's end.
+**Rejected.** A backfill at every start would instead refuse active markets for up to a minute, and does not help without an archive.
+
+**Test.** `TickerTest.servesNoPartialVolumeWhileTheFeedReplaysFills`.

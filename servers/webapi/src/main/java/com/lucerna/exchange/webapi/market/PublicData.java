@@ -73,6 +73,11 @@ public final class PublicData implements SessionListener {
     }
 
     @Override
+    public void onFillsProgress(long position) {
+        tickers.recordFeedPosition(position);
+    }
+
+    @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
         if (feed == FeedKind.FILLS) {
             tickers.startBackfill();

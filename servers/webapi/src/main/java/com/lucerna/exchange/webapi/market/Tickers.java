@@ -43,10 +43,17 @@ final class Tickers {
     /** The window's start without an archive: the feed has had no gap since. 0 if no gap has followed a fill. */
     private long contiguousFromMs;
 
+    /** The input position through which the feed has delivered every fill, or reported a gap. */
+    private long feedPosition = -1;
+
+    /** The input position at the feed's latest start. The feed replays earlier fills until it has reached that position. */
+    private long replayEndPosition = Long.MAX_VALUE;
+
+    private long startCount;
     private long lastFillTimeMs;
     private boolean hasGapAfterLastFill;
     private long gapCount;
-    private boolean hasFeedStarted;
+
     private boolean isBackfilling;
     private boolean isAttemptRunning;
 
@@ -58,18 +65,38 @@ final class Tickers {
         this.catalog = catalog;
     }
 
-    /** Returns nothing while the statistics may lack trades that an archive has. */
+    /** Returns nothing while the statistics may lack trades that an archive or the feed's replay has. */
     Optional<TradeStatistics> findStatistics(int marketId) {
         if (!hasArchive) {
             getStatistics(marketId).limitWindow(contiguousFromMs);
         }
         boolean isAwaitingArchive =
                 hasArchive && isBackfilling && (completeFromMs == 0 || incompleteMarketIds.contains(marketId));
-        return hasFeedStarted && !isAwaitingArchive ? Optional.of(getStatistics(marketId)) : Optional.empty();
+        return feedPosition >= replayEndPosition && !isAwaitingArchive
+                ? Optional.of(getStatistics(marketId))
+                : Optional.empty();
     }
 
     void handleFeedStart() {
-        hasFeedStarted = true;
+        replayEndPosition = Long.MAX_VALUE;
+        readReplayEnd(++startCount);
+    }
+
+    private void readReplayEnd(long expectedStartCount) {
+        var _ = session.readStatistics().whenComplete((exchange, failure) -> {
+            if (startCount != expectedStartCount) {
+                return;
+            }
+            if (failure == null) {
+                replayEndPosition = exchange.position();
+            } else {
+                session.scheduleTask(RETRY_DELAY_MS, () -> readReplayEnd(expectedStartCount));
+            }
+        });
+    }
+
+    void recordFeedPosition(long position) {
+        feedPosition = position;
     }
 
     private TradeStatistics getStatistics(int marketId) {

@@ -91,6 +91,8 @@ final class ScriptedShard implements LinkListener {
     /** The last sequence number of the account and of each market. */
     private long sequence = 1;
 
+    private long fillsPosition;
+
     volatile FillKind tradeKind = FillKind.TAKER;
 
     ScriptedShard(ScheduledExecutorService thread) {
@@ -115,6 +117,15 @@ final class ScriptedShard implements LinkListener {
         Link link = linksByFeed.get(feed);
         link.send(eventWriter.getBuffer(), 0, length);
         link.flush();
+    }
+
+    void reportFillsProgress(long position) {
+        fillsPosition = position;
+        sendStatus(linksByFeed.get(FeedKind.FILLS), FeedKind.FILLS, SubscriptionStatus.ACTIVE);
+    }
+
+    void closeLink(FeedKind feed) {
+        linksByFeed.remove(feed).close();
     }
 
     void reportGap(FeedKind feed) {
@@ -229,7 +240,7 @@ final class ScriptedShard implements LinkListener {
                         .feed(feed)
                         .marketId(marketId)
                         .status(status)
-                        .nextSequence(0));
+                        .nextSequence(feed == FeedKind.FILLS ? fillsPosition + 1 : 0));
     }
 
     private void executeRequests(Link link, RequestsDecoder requests) {

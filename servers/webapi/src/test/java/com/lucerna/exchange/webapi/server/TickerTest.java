@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CandleRowEncoder;
@@ -137,10 +136,13 @@ class TickerTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "fifth-sdk-05", message = "the volume during a replay")
     void servesNoPartialVolumeWhileTheFeedReplaysFills() throws IOException {
         serveCandles(List.of());
-        var _ = setLogTime(fixture.nowMs);
+        CompletableFuture<Boolean> positionRead = setHandler(
+                ExchangeQueryDecoder.TEMPLATE_ID,
+                (_, _, writer) -> writer.begin(new ExchangeReplyEncoder()).position(2));
+        fixture.runOnShard(() -> fixture.shard.closeLink(FeedKind.FILLS));
+        positionRead.join();
         // The feed has started without a gap, and has replayed the first of the two trades.
         publishFill(1, hourAgoMs, 100);
 
@@ -150,6 +152,11 @@ class TickerTest {
                     .as("the volume during a replay, or -1 for a refusal")
                     .isIn(-1, 110);
         }
+
+        publishFill(2, minuteAgoMs, 10);
+        fixture.runOnShard(() -> fixture.shard.reportFillsProgress(2));
+
+        assertThat(waitForVolume(0).get("volume").asInt()).isEqualTo(110);
     }
 
     @Test
