@@ -19,4 +19,6 @@ Renewals kept in each gateway's memory: another gateway, or a restarted one, wou
 **Cost.** A listen key call takes one or two logins, which are log entries, and a key with an open stream takes one every 10 s. The reads count in
 `failed_logins_total`. The slot is one of the key's 256. A program that never renews its listen key loses its stream after an hour.
 
+Rules version 5 [replaces the logins](../account-changes.md) by a command.
+
 **Tests.** `ListenKeyTest`, and "ends a deleted listen key at every gateway" with Binance's SDK.

@@ -197,9 +197,23 @@ test("ends a deleted listen key at every gateway", async () => {
   await takerElsewhere.callRest("keepaliveUserDataStream");
   await takerElsewhere.callRest("closeUserDataStream");
   assert.match(await stream.closeReason, /deleted/);
+  assert.deepEqual(pickFields(stream.messages.at(-1), "e listenKey"), ["listenKeyExpired", listenKey]);
   await assert.rejects(taker.callRest("keepaliveUserDataStream"), { code: -1125 });
   assert.notEqual((await taker.callRest("startUserDataStream")).listenKey, listenKey);
   assert.match(await openSocket(`/ws/${listenKey}`).closeReason, /does not exist/);
+});
+
+test("applies a lowered rate limit at every gateway without a login", async () => {
+  const account = await deployment.createAccount("read,trade");
+  const clients = deployment.listWebPorts().map((port) => createClient(account, port));
+  await Promise.all(clients.map(waitForService));
+  await deployment.run("admin", "set-limits", account.account, "--max-open-orders=10", "--requests-per-second=1");
+  for (const client of clients) {
+    // A read is linearizable, so the gateway has the change by its reply.
+    await waitForService(client);
+    const outcomes = await Promise.allSettled(Array.from({ length: 20 }, () => placeLimit(client, "BUY", 1, 96)));
+    assert.ok(outcomes.some(({ reason }) => reason?.code === -1003));
+  }
 });
 
 test("places a batch of 100 orders whose client order ids are null", async () => {

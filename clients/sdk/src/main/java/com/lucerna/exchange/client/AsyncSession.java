@@ -298,6 +298,11 @@ public final class AsyncSession {
         }
 
         @Override
+        public void onListenKeyEnded(int generation) {
+            observer.onListenKeyEnded(generation);
+        }
+
+        @Override
         public void onFailure(String reason) {
             failPending(reason);
             observer.onFailure(reason);

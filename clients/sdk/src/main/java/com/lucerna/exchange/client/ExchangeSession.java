@@ -18,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
+import com.lucerna.exchange.protocol.sbe.ListenKeyEndedDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedDecoder;
@@ -550,6 +551,9 @@ public final class ExchangeSession {
                 HeartbeatDecoder heartbeat = Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset);
                 clock.addSample(heartbeat.timeMs(), heartbeat.requestTimeMs());
             }
+            case ListenKeyEndedDecoder.TEMPLATE_ID ->
+                listener.onListenKeyEnded(Messages.wrapDecoder(new ListenKeyEndedDecoder(), buffer, offset)
+                        .generation());
             case RebalanceDecoder.TEMPLATE_ID -> connector.preferNextGateway();
             case DrainingDecoder.TEMPLATE_ID -> connector.handleDraining();
             case ClosingDecoder.TEMPLATE_ID -> connector.handleClosing(buffer, offset);

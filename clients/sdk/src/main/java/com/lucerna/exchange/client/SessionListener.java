@@ -23,6 +23,9 @@ public interface SessionListener extends StreamListener {
      */
     default void onCutOff() {}
 
+    /** Called on a slot of the web API when the listen keys before {@code generation} have ended. It may repeat. */
+    default void onListenKeyEnded(int generation) {}
+
     /** Called when the session gives up for good: its key is not accepted, or another client took its slot. */
     default void onFailure(String reason) {}
 

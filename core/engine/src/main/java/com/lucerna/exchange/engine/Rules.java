@@ -50,6 +50,14 @@ public record Rules(int version) {
         return version >= RulesVersion.V4;
     }
 
+    public boolean reportsAccountChanges() {
+        return version >= RulesVersion.V5;
+    }
+
+    public boolean storesListenKeys() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean storesResultTime() {
         return version >= RulesVersion.V3;
     }
@@ -120,6 +128,10 @@ public record Rules(int version) {
 
     public boolean fixesSymbolAtListing() {
         return version >= RulesVersion.V4;
+    }
+
+    public boolean requiresAscendingMarketIds() {
+        return version >= RulesVersion.V5;
     }
 
     public boolean freezesMarkUnlessOpen() {

@@ -41,6 +41,9 @@ public final class Limits {
     /** The {@code triggerPriceTicks} of an {@code AmendMatchingOrder} that every order matches. */
     public static final long ANY_TRIGGER_PRICE = -1;
 
+    /** The time for which a listen key stays valid after its last renewal. */
+    public static final long LISTEN_KEY_LIFETIME_MS = 3_600_000;
+
     private Limits() {}
 
     public static boolean isWebSlot(int slot) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.protocol.Limits;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The work that an account may cause through one gateway. Thread-safe.
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * @param resumes for what a client repeats after a reconnect and must not be refused: resends and subscribes
  * @param pacing the rate of commands that can match while the account's window is full
  * @param unansweredCount the account's forwarded requests that have no result yet
+ * @param ratePosition the input position at which the rates were read
  */
 record AccountBudget(
         TokenBucket orders,
@@ -25,7 +27,8 @@ record AccountBudget(
         TokenBucket pacing,
         SubscriptionBudget depthLevels,
         SubscriptionBudget streams,
-        AtomicInteger unansweredCount) {
+        AtomicInteger unansweredCount,
+        AtomicLong ratePosition) {
     /** At the default rate limit, enough for the fastest depth subscription in each of 120 markets. */
     private static final int DEPTH_LEVELS_PER_READ = 250;
 
@@ -47,10 +50,16 @@ record AccountBudget(
                 new TokenBucket(nowNs),
                 new SubscriptionBudget(),
                 new SubscriptionBudget(),
-                new AtomicInteger());
+                new AtomicInteger(),
+                new AtomicLong());
     }
 
-    void setRates(long orderRate, long cancelRate, long readRate) {
+    /** Shards learn of a change at different times, so an older {@code position} is ignored. Rules before version 5 report 0. */
+    synchronized void setRates(long position, long orderRate, long cancelRate, long readRate) {
+        if (position != 0 && position < ratePosition.get()) {
+            return;
+        }
+        ratePosition.set(position);
         orders.setRate(orderRate);
         pacing.setRate(PACING_FACTOR * orderRate);
         cancels.setRate(cancelRate);

@@ -19,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ final class AdmissionControl {
             case CancelOrderDecoder.TEMPLATE_ID,
                     CancelMatchingOrderDecoder.TEMPLATE_ID,
                     MassCancelDecoder.TEMPLATE_ID,
+                    UpdateListenKeyDecoder.TEMPLATE_ID,
                     SetDeadManSwitchDecoder.TEMPLATE_ID -> CommandClass.RISK_REDUCING;
             case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
                 OrderFlagsDecoder.reduceOnly(getOrderFlags(buffer, offset, length))

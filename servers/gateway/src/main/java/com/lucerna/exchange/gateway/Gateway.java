@@ -150,18 +150,32 @@ public final class Gateway {
     }
 
     /** Returns the account's budget, which all its sessions on this gateway share and a reconnect does not refill. */
-    AccountBudget getBudget(int accountId, int requestsPerSecond, long nowNs) {
-        AccountBudget budget = budgetsByAccountId.computeIfAbsent(accountId, _ -> AccountBudget.createFull(nowNs));
+    AccountBudget getBudget(int accountId, long nowNs) {
+        return budgetsByAccountId.computeIfAbsent(accountId, _ -> AccountBudget.createFull(nowNs));
+    }
+
+    /** Applies the rate limit that an account had at the input {@code position}, if it has a budget here. */
+    void setRateLimit(int accountId, int requestsPerSecond, long position) {
+        AccountBudget budget = budgetsByAccountId.get(accountId);
+        if (budget == null) {
+            return;
+        }
         long rate = requestsPerSecond > 0 ? requestsPerSecond : settings.defaultRequestsPerSecond();
         budget.setRates(
-                rate, rate * settings.cancelBudgetFactor(), Math.max(rate, settings.defaultRequestsPerSecond()));
-        return budget;
+                position,
+                rate,
+                rate * settings.cancelBudgetFactor(),
+                Math.max(rate, settings.defaultRequestsPerSecond()));
     }
 
     /** Returns a budget that no account and no other connection shares. */
     static AccountBudget createObserverBudget(long nowNs) {
         AccountBudget budget = AccountBudget.createFull(nowNs);
-        budget.setRates(OBSERVER_REQUESTS_PER_SECOND, OBSERVER_REQUESTS_PER_SECOND, OBSERVER_REQUESTS_PER_SECOND);
+        budget.setRates(
+                /* position= */ 0,
+                OBSERVER_REQUESTS_PER_SECOND,
+                OBSERVER_REQUESTS_PER_SECOND,
+                OBSERVER_REQUESTS_PER_SECOND);
         budget.depthLevels().setLimit(OBSERVER_DEPTH_LEVELS_PER_SECOND);
         return budget;
     }

@@ -13,7 +13,9 @@ import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AccountChangedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.KeyChangedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -284,6 +286,11 @@ public final class GatewayShard implements Agent {
                     }
                     case RequestsIgnoredOutputDecoder.TEMPLATE_ID ->
                         outcomes.onRequestsIgnored(wrapDecoder(ignoredDecoder, buffer, messageOffset));
+                    case AccountChangedOutputDecoder.TEMPLATE_ID ->
+                        sessions.onAccountChanged(
+                                wrapDecoder(new AccountChangedOutputDecoder(), buffer, messageOffset));
+                    case KeyChangedOutputDecoder.TEMPLATE_ID ->
+                        sessions.onKeyChanged(wrapDecoder(new KeyChangedOutputDecoder(), buffer, messageOffset));
                     case SessionEndedOutputDecoder.TEMPLATE_ID ->
                         sessions.onSessionEnded(wrapDecoder(endedDecoder, buffer, messageOffset));
                     default -> {

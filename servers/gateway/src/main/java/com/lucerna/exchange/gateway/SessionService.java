@@ -9,10 +9,13 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountChangedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
+import com.lucerna.exchange.protocol.sbe.KeyChangedOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.ListenKeyEndedEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
@@ -219,6 +222,8 @@ final class SessionService {
         ClientConnection client = pending.client();
         if (pending.kind() == LoginKind.REVALIDATION) {
             if (login.status() == LoginStatus.ACCEPTED) {
+                gateway.setRateLimit(login.accountId(), login.requestsPerSecond(), login.position());
+                sendListenKeyEnd(client, login.listenKeyGeneration());
                 parts.clients().confirmSession(client);
             } else {
                 endSession(client, getEndReason(client, login));
@@ -295,13 +300,36 @@ final class SessionService {
         client.state = ClientConnection.State.ACTIVE;
         client.accountId = login.accountId();
         client.scopes = (byte) login.scopes().getRaw();
-        client.budget = gateway.getBudget(login.accountId(), login.requestsPerSecond(), parts.getTimeNs());
+        client.budget = gateway.getBudget(login.accountId(), parts.getTimeNs());
+        gateway.setRateLimit(login.accountId(), login.requestsPerSecond(), login.position());
         // Otherwise each new connection could send one frame beyond the budget.
         client.chargeResumeBudget(1, parts.getTimeNs());
         client.loginSequence = login.lastSequence();
         client.lastForwardedSequence = login.lastSequence();
         parts.clients().addSession(client);
         sendAcceptance(client, login.connectionNumber());
+        sendListenKeyEnd(client, login.listenKeyGeneration());
+    }
+
+    /** This notice and {@link #onKeyChanged} can be lost only with the leader's link, after which every session is revalidated. */
+    void onAccountChanged(AccountChangedOutputDecoder change) {
+        gateway.setRateLimit(change.accountId(), change.requestsPerSecond(), change.position());
+    }
+
+    void onKeyChanged(KeyChangedOutputDecoder change) {
+        ClientConnection client = parts.clients().findConnection(change.sessionId(), change.connectionId());
+        if (client != null) {
+            sendListenKeyEnd(client, change.listenKeyGeneration());
+        }
+    }
+
+    private void sendListenKeyEnd(ClientConnection client, int generation) {
+        if (generation > 0) {
+            parts.output()
+                    .send(
+                            client,
+                            parts.output().begin(new ListenKeyEndedEncoder()).generation(generation));
+        }
     }
 
     private void sendAcceptance(ClientConnection client, long connectionNumber) {

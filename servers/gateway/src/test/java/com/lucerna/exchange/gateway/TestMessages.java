@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.HelloDecoder;
+import com.lucerna.exchange.protocol.sbe.ListenKeyEndedDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownDecoder;
@@ -87,6 +88,10 @@ final class TestMessages {
             case LoginInputDecoder.TEMPLATE_ID ->
                 wrapDecoder(new LoginInputDecoder(), buffer, offset).connectionNumber() == 0 ? "login probe" : "login";
             case FillEventDecoder.TEMPLATE_ID -> "fill";
+            case ListenKeyEndedDecoder.TEMPLATE_ID ->
+                "listen key "
+                        + wrapDecoder(new ListenKeyEndedDecoder(), buffer, offset)
+                                .generation();
             case LoginReplyDecoder.TEMPLATE_ID ->
                 "login " + wrapDecoder(new LoginReplyDecoder(), buffer, offset).status();
             case ResultDecoder.TEMPLATE_ID ->

@@ -26,6 +26,7 @@ import com.lucerna.exchange.webapi.server.WebApi;
 import com.lucerna.exchange.webapi.server.WebServer;
 import com.lucerna.exchange.webapi.server.WebSettings;
 import com.lucerna.exchange.webapi.server.WebWarmUp;
+import com.lucerna.exchange.webapi.session.RulesTracker;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -79,7 +80,9 @@ public final class WebApiExtension implements GatewayExtension {
                 networkFactory,
                 (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, (group, network) -> {
-            var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
+            var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
+            var catalog = new MarketCatalog(observer);
+            var rules = new RulesTracker(observer);
             return new AccountSessions(
                     catalog,
                     key -> new WebAccount(
@@ -87,6 +90,7 @@ public final class WebApiExtension implements GatewayExtension {
                             network,
                             optionsFactory.apply(key),
                             new UserStream(catalog, settings.quoteAsset(), clock),
+                            rules,
                             clock),
                     // A step of the wall clock must not make sessions idle.
                     () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),

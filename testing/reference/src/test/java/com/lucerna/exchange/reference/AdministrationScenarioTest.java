@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AccountChangedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.Output;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +72,33 @@ final class AdministrationScenarioTest extends ScenarioSupport {
         assertThat(administer(Long.MAX_VALUE).code()).isEqualTo(ResultCode.LIMIT_EXCEEDED);
         assertThat(administer((1L << 62) + 1).code()).isEqualTo(ResultCode.OK);
         assertThat(administerNext(parameters.encodeCommand()).code()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void reportsOnlyAChangedRateLimitToAllShards() {
+        driver.administerExchange(
+                Commands.encodeSetAccount(A, 0, 5),
+                Commands.encodeSetAccount(A, 9, 5),
+                Commands.encodeSetAccount(A, 9, 2));
+
+        List<Output> broadcasts = driver.takeOutputs().stream()
+                .filter(output -> output.key() == OutputRecord.ALL_SHARDS)
+                .toList();
+
+        assertThat(Output.selectMessages(broadcasts, AccountChangedOutputDecoder.class))
+                .extracting(AccountChangedOutputDecoder::requestsPerSecond)
+                .containsExactly(2);
+    }
+
+    @Test
+    void rejectsANewMarketBelowTheHighestListedId() {
+        driver.administerExchange(new MarketParameters(5).encodeCommand());
+        EncodedMessage listing = new MarketParameters(4).encodeCommand();
+
+        assertThat(administerNext(listing).orderId()).isEqualTo(SetMarketDecoder.marketIdId());
+        assertThat(administerNext(parameters.encodeCommand()).code()).isEqualTo(ResultCode.OK);
+        executor.setRulesVersion(RulesVersion.V4);
+        assertThat(administerNext(listing).code()).isEqualTo(ResultCode.OK);
     }
 
     private ResultDecoder administerNext(EncodedMessage command) {

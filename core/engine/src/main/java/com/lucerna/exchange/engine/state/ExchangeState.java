@@ -86,6 +86,9 @@ public final class ExchangeState {
             unconfirmedStep.endStep(/* isUndone= */ true);
         }
         if (rulesVersion < rules.version()) {
+            if (rules.storesListenKeys() && !new Rules(rulesVersion).storesListenKeys()) {
+                LegacyListenKeys.exportRegisters(this);
+            }
             if (rulesVersion < RulesVersion.V5) {
                 knownOrders.clearUntriggeredFills();
                 idempotency.freeAllEntries();

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -8,7 +9,7 @@ import java.util.List;
 
 /** An API key. It holds no secret. */
 public final class KeyRecord {
-    public static final Layout LAYOUT = new Layout("key", 32);
+    public static final Layout LAYOUT = new Layout("key", 64);
 
     /** 0 if the key was never issued. */
     public static final Field.Int32 KEY_ID = LAYOUT.addInt32("keyId");
@@ -26,7 +27,15 @@ public final class KeyRecord {
             SessionRecord.KEY_PREVIOUS,
             SessionRecord.KEY_NEXT);
 
-    public static final RecordCodec CODEC = new RecordCodec(List.of(KEY_ID, ACCOUNT_ID, SCOPES, IS_REVOKED));
+    /** The listen keys of all earlier generations have ended. */
+    public static final Field.Int32 LISTEN_KEY_GENERATION = LAYOUT.addInt32("listenKeyGeneration");
+
+    /** The steady time at which that generation expires, or 0 if it has not been issued. */
+    public static final Field.Int64 LISTEN_KEY_EXPIRY_MS = LAYOUT.addInt64("listenKeyExpiryMs");
+
+    public static final RecordCodec CODEC = new RecordCodec(
+                    List.of(KEY_ID, ACCOUNT_ID, SCOPES, IS_REVOKED, LISTEN_KEY_GENERATION, LISTEN_KEY_EXPIRY_MS))
+            .introduceFields(RulesVersion.V5, LISTEN_KEY_GENERATION, LISTEN_KEY_EXPIRY_MS);
 
     // The bits of the wire type Scopes.
     public static final int READ_SCOPE = 1;

@@ -20,11 +20,14 @@ import com.lucerna.exchange.engine.trading.market.MarketListing;
 import com.lucerna.exchange.engine.trading.market.MarketModes;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -51,6 +54,7 @@ final class Administration {
     private static final long MAX_SKIPPED_SEQUENCE = 1L << 62;
 
     private final ExchangeState state;
+    private final EventWriter events;
     private final InputBuffer input;
     private final SignatureVerifier verifier;
     private final Connections connections;
@@ -62,6 +66,7 @@ final class Administration {
 
     Administration(
             ExchangeState state,
+            EventWriter events,
             InputBuffer input,
             SignatureVerifier verifier,
             Connections connections,
@@ -69,6 +74,7 @@ final class Administration {
             Funding funding,
             MarketModes modes) {
         this.state = state;
+        this.events = events;
         this.verifier = verifier;
         this.connections = connections;
         this.oracle = oracle;
@@ -183,6 +189,14 @@ final class Administration {
     private ResultCode storeLimits(int accountId, int maxOpenOrders, int requestsPerSecond) {
         checkField(SetAccountDecoder.maxOpenOrdersId(), maxOpenOrders >= 0);
         checkField(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond >= 0);
+        if (state.getRules().reportsAccountChanges()
+                && state.accounts.hasAccount(accountId)
+                && AccountRecord.REQUESTS_PER_SECOND.get(state.accounts.getAccount(accountId)) != requestsPerSecond) {
+            events.beginMessage(new AccountChangedOutputEncoder(), OutputRecord.ROUTE_GATEWAY, OutputRecord.ALL_SHARDS)
+                    .accountId(accountId)
+                    .requestsPerSecond(requestsPerSecond)
+                    .position(GlobalRecord.POSITION.get(state.global));
+        }
         long account = state.accounts.claimAccount(accountId);
         AccountRecord.MAX_OPEN_ORDERS.set(account, maxOpenOrders);
         AccountRecord.REQUESTS_PER_SECOND.set(account, requestsPerSecond);

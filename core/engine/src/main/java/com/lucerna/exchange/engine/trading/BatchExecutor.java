@@ -101,9 +101,18 @@ public final class BatchExecutor {
         connections = new Connections(state, events);
 
         OrderCommands orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result);
-        administration = new Administration(state, input, verifier, connections, oracle, funding, modes);
+        administration = new Administration(state, events, input, verifier, connections, oracle, funding, modes);
         CommandDispatcher dispatcher = new CommandDispatcher(
-                state, input, orders, massCancels, ledger, oracle, triggers, administration, result);
+                state,
+                input,
+                orders,
+                massCancels,
+                ledger,
+                oracle,
+                triggers,
+                administration,
+                connections.listenKeys,
+                result);
         sequencer = new RequestSequencer(state, input, connections, dispatcher, events, result);
     }
 

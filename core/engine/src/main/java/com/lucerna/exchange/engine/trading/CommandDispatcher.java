@@ -24,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import java.util.Arrays;
 
@@ -45,9 +46,11 @@ final class CommandDispatcher {
     private final PriceOracle oracle;
     private final Triggers triggers;
     private final Administration administration;
+    private final ListenKeys listenKeys;
     private final CommandResult result;
     private final MassCancelDecoder massCancel = new MassCancelDecoder();
     private final SetDeadManSwitchDecoder deadManSwitch = new SetDeadManSwitchDecoder();
+    private final UpdateListenKeyDecoder listenKeyUpdate = new UpdateListenKeyDecoder();
     private final WithdrawDecoder withdraw = new WithdrawDecoder();
     private final ReportPricesDecoder reportPrices = new ReportPricesDecoder();
 
@@ -60,6 +63,7 @@ final class CommandDispatcher {
             PriceOracle oracle,
             Triggers triggers,
             Administration administration,
+            ListenKeys listenKeys,
             CommandResult result) {
         this.state = state;
         this.orders = orders;
@@ -68,6 +72,7 @@ final class CommandDispatcher {
         this.oracle = oracle;
         this.triggers = triggers;
         this.administration = administration;
+        this.listenKeys = listenKeys;
         this.result = result;
         this.input = input;
         Arrays.fill(handlers, new Handler() {
@@ -124,6 +129,9 @@ final class CommandDispatcher {
                         state.accounts.getAccount(accountId),
                         input.wrapDecoder(withdraw, message).amount(),
                         result);
+            case UpdateListenKeyDecoder.TEMPLATE_ID ->
+                listenKeys.updateListenKey(
+                        session, input.wrapDecoder(listenKeyUpdate, message).action(), result);
             case ReportPricesDecoder.TEMPLATE_ID -> {
                 triggers.beginRetryRound();
                 yield oracle.reportPrices(
@@ -139,6 +147,7 @@ final class CommandDispatcher {
 
     private static int getRequiredScope(int templateId) {
         return switch (templateId) {
+            case UpdateListenKeyDecoder.TEMPLATE_ID -> KeyRecord.READ_SCOPE;
             case WithdrawDecoder.TEMPLATE_ID -> KeyRecord.WITHDRAW_SCOPE;
             case ReportPricesDecoder.TEMPLATE_ID -> KeyRecord.ORACLE_SCOPE;
             case AdministerDecoder.TEMPLATE_ID -> KeyRecord.ADMIN_SCOPE;

@@ -32,6 +32,8 @@ final class Connections {
     /** By then a client that has logged in again relies on the orders that it has found open. */
     private static final long MAX_LATE_CANCEL_DELAY_MS = 5_000;
 
+    final ListenKeys listenKeys;
+
     private final ExchangeState state;
     private final Sessions sessions;
     private final EventWriter events;
@@ -42,6 +44,7 @@ final class Connections {
         this.state = state;
         this.events = events;
         sessions = state.sessions;
+        listenKeys = new ListenKeys(state, events);
     }
 
     /** Returns the session if {@code connectionId} is its present, connected connection, and otherwise no record. */
@@ -166,7 +169,10 @@ final class Connections {
 
     private void acceptLogin(LoginInputDecoder login, int shardId, long session) {
         int accountId = SessionRecord.ACCOUNT_ID.get(session);
+        int listenKeyGeneration = listenKeys.refreshAtLogin(session);
         beginLoginOutput(login, shardId, LoginStatus.ACCEPTED)
+                .position(GlobalRecord.POSITION.get(state.global))
+                .listenKeyGeneration(listenKeyGeneration)
                 .sessionId(SessionRecord.SESSION_ID.get(session))
                 .connectionId(SessionRecord.CONNECTION_ID.get(session))
                 .accountId(accountId)

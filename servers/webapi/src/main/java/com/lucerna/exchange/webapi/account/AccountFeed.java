@@ -7,20 +7,25 @@ import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.FeedMonitor;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 
 /** A session's subscription to its account's events. It closes the user data streams whenever they could miss one. */
 final class AccountFeed implements SessionListener {
     final AsyncSession session;
     private final UserStream stream;
+    private final IntConsumer listenKeyListener;
     private FeedMonitor monitor = createMonitor();
     private boolean isRejected;
+    private byte scopes;
 
-    AccountFeed(SessionGroup group, SessionOptions options, UserStream stream) {
+    AccountFeed(SessionGroup group, SessionOptions options, UserStream stream, IntConsumer listenKeyListener) {
+        this.listenKeyListener = listenKeyListener;
         this.stream = stream;
         session = new AsyncSession(group, options, this);
         subscribeToEvents();
@@ -33,6 +38,10 @@ final class AccountFeed implements SessionListener {
             subscribeToEvents();
         }
         return monitor.waitForStart();
+    }
+
+    byte getScopes() {
+        return scopes;
     }
 
     boolean isRejected() {
@@ -60,6 +69,11 @@ final class AccountFeed implements SessionListener {
     }
 
     @Override
+    public void onLogin(LoginReplyDecoder reply) {
+        scopes = (byte) reply.scopes().getRaw();
+    }
+
+    @Override
     public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
         isRejected = !isAccepted;
         if (isAccepted) {
@@ -81,6 +95,11 @@ final class AccountFeed implements SessionListener {
         // The missed events will never be delivered, so they must not count as a stall.
         monitor = createMonitor();
         monitor.confirmStart();
+    }
+
+    @Override
+    public void onListenKeyEnded(int generation) {
+        listenKeyListener.accept(generation);
     }
 
     @Override

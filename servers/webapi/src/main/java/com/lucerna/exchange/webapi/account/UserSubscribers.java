@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,17 @@ public final class UserSubscribers {
             copyBudget -= subscribers.size() - FREE_SUBSCRIBER_COUNT;
         }
         subscribers.forEach(subscriber -> subscriber.send(json));
+    }
+
+    /** Sends {@code listenKeyExpired} and closes all streams. */
+    void expireAll() {
+        for (Subscriber subscriber : subscribers) {
+            subscriber.send(Json.toBytes(Json.createObject()
+                    .put("e", "listenKeyExpired")
+                    .put("E", clock.time())
+                    .put("listenKey", subscriber.getStreamName())));
+        }
+        closeAll("the listenKey has expired or was deleted");
     }
 
     public void closeAll(String reason) {

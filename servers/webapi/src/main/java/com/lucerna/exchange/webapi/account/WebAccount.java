@@ -4,23 +4,24 @@ import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
-import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.legacy.LoginRegisters;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
-import com.lucerna.exchange.webapi.session.LoginProbe;
+import com.lucerna.exchange.webapi.session.RulesTracker;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The session that this gateway holds for one API key. */
 public final class WebAccount {
     private static final int MAX_CONCURRENT_LISTS = 32;
     private static final long REFRESH_PERIOD_MS = 10_000;
-    private static final int RATE_LIMIT_SLOT = Limits.FIRST_MARKET_DATA_SLOT - 2;
 
     public final int keyId;
     public final AsyncSession session;
@@ -34,8 +35,8 @@ public final class WebAccount {
 
     final CallTimeouts timeouts;
     private final AccountFeed feed;
-    private final LoginProbe probe;
-    private final EpochClock clock;
+    private final RulesTracker rules;
+    private final LoginRegisters legacyRegisters;
 
     // AccountSessions
 
@@ -43,31 +44,39 @@ public final class WebAccount {
     long lastUseMs;
 
     public WebAccount(
-            SessionGroup group, Network network, SessionOptions options, UserStream stream, EpochClock clock) {
+            SessionGroup group,
+            Network network,
+            SessionOptions options,
+            UserStream stream,
+            RulesTracker rules,
+            EpochClock clock) {
         this.timeouts = new CallTimeouts(group);
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
-        this.feed = new AccountFeed(group, options, stream);
+        this.feed = new AccountFeed(group, options, stream, this::advanceListenKey);
         this.session = feed.session;
-        this.matchingCommands = new MatchingCommands(session, timeouts);
-        this.clock = clock;
-        this.probe = new LoginProbe(network, options, timeouts);
-        this.listenKeyLease = new ListenKeyLease(probe, stream.getSubscribers(), clock);
+        this.matchingCommands = new MatchingCommands(session, timeouts, rules);
+        this.rules = rules;
+        this.legacyRegisters = new LoginRegisters(network, options, timeouts, clock);
+        this.listenKeyLease =
+                new ListenKeyLease(session, timeouts, rules, legacyRegisters, stream.getSubscribers(), clock);
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
     }
 
-    /** Applies what has changed elsewhere. A gateway learns an account's rate limit only from a login, which this session never repeats. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The next period repeats a failed login.
+    private void advanceListenKey(int generation) {
+        listenKeyLease.advanceGeneration(generation);
+    }
+
+    /** Under present rules this sends nothing unless the listen key's last known expiry has passed. */
     private void refreshState() {
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
-        long connectionNumber = TimeUnit.MILLISECONDS.toMicros(clock.time());
-        // A gateway whose clock is ahead may have used a higher number.
-        probe.logIn(RATE_LIMIT_SLOT, connectionNumber)
-                .thenCompose(number -> number == connectionNumber
-                        ? CompletableFuture.completedFuture(number)
-                        : probe.logIn(RATE_LIMIT_SLOT, number + 1));
-        listenKeyLease.checkStreams();
-        matchingCommands.refreshSupport();
+        var _ = rules.getVersion().thenAccept(version -> {
+            boolean isLegacy = version <= LoginRegisters.MAX_RULES_VERSION;
+            if (isLegacy) {
+                legacyRegisters.refreshRateLimit();
+            }
+            listenKeyLease.checkStreams(/* mayMissDeletion= */ isLegacy);
+        });
     }
 
     CompletableFuture<Integer> waitForLogin() {
@@ -81,6 +90,13 @@ public final class WebAccount {
     /** Returns the user data stream once it runs, or fails if the key may not read it. */
     public CompletableFuture<UserStream> waitForStream() {
         return timeouts.limitWait(feed.waitForStart()).thenApply(_ -> stream);
+    }
+
+    ObjectNode formatPermissions() {
+        return Json.createObject()
+                .put("canTrade", ScopesDecoder.trade(feed.getScopes()))
+                .put("canDeposit", true)
+                .put("canWithdraw", ScopesDecoder.withdraw(feed.getScopes()));
     }
 
     boolean isClosed() {

@@ -132,6 +132,7 @@ final class ConnectionStreams {
     }
 
     private final class NamedStream implements Subscriber {
+        private final String name;
         private final byte[] nameJson;
         volatile boolean isSubscribed = true;
         CompletableFuture<Void> started = CompletableFuture.allOf();
@@ -141,7 +142,13 @@ final class ConnectionStreams {
         UserSubscribers userSubscribers;
 
         NamedStream(String name) {
+            this.name = name;
             nameJson = Json.toBytes(name);
+        }
+
+        @Override
+        public String getStreamName() {
+            return name;
         }
 
         void leaveUserStream() {

@@ -19,6 +19,11 @@ final class UserSubscribersTest {
         boolean isClosed;
 
         @Override
+        public String getStreamName() {
+            return "listen-key";
+        }
+
+        @Override
         public void send(byte[] json) {
             eventCount++;
         }

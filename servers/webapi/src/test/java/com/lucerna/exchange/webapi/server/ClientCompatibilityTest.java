@@ -129,7 +129,7 @@ class ClientCompatibilityTest {
     /** A gateway applies an account's rate limit at each accepted login. */
     @Test
     @Timeout(60)
-    void repeatsALoginWhileTheKeyHasASession() throws InterruptedException {
+    void repeatsALoginWhileTheKeyHasASessionUnderRulesVersion4() throws InterruptedException {
         while (fixture.shard.connectionNumbersBySlot.isEmpty()) {
             Thread.sleep(100);
         }

@@ -2,14 +2,17 @@ package com.lucerna.exchange.webapi.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.ListenKeyRegister;
+import com.lucerna.exchange.protocol.sbe.ListenKeyEndedEncoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
-/** A listen key ends with {@code DELETE}, or an hour after its last renewal, at every gateway. */
+/** Under rules version 4, a listen key ends with {@code DELETE}, or an hour after its last renewal, at every gateway. */
 class ListenKeyTest {
     @AutoClose
     private final WebFixture fixture = new WebFixture();
@@ -33,6 +36,9 @@ class ListenKeyTest {
         advanceMinutes(2);
 
         assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+        JsonNode event = socket.readMessage();
+        assertThat(event.path("e").asString("")).isEqualTo("listenKeyExpired");
+        assertThat(event.get("listenKey").asString()).isEqualTo(listenKey);
         assertThat(socket.readMessage().get("closeReason").asString()).contains("expired");
         assertThat(sendCall("PUT").getCode()).isEqualTo(ApiException.BAD_LISTEN_KEY);
         assertThat(subscribe(fixture, createListenKey())).isZero();
@@ -64,6 +70,26 @@ class ListenKeyTest {
         advanceMinutes(61);
 
         assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+    }
+
+    @Test
+    void keepsAStreamAcrossAnUpgradeAndThenUsesNoLogin() throws Exception {
+        String listenKey = createListenKey();
+        TestConnection socket = fixture.connect().upgrade("/ws/" + listenKey);
+        fixture.shard.orders.rulesVersion = 5;
+        fixture.shard.connectionNumbersBySlot.clear();
+
+        assertThat(sendCall("PUT").body().get("listenKey").asString()).isEqualTo(listenKey);
+        assertThat(subscribe(fixture, listenKey)).isZero();
+        fixture.runOnShard(fixture.shard::publishEvents);
+        assertThat(socket.readMessage().get("e").asString()).isEqualTo("ACCOUNT_UPDATE");
+        fixture.runOnShard(() -> fixture.shard.publishAccountEvent(
+                (writer, _) -> writer.begin(new ListenKeyEndedEncoder()).generation(1)));
+
+        assertThat(socket.readMessage().get("e").asString()).isEqualTo("listenKeyExpired");
+        assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+        assertThat(fixture.shard.orders.effects).containsExactly("RENEW listen key");
+        assertThat(fixture.shard.connectionNumbersBySlot).doesNotContainKey(ListenKeyRegister.SLOT);
     }
 
     private void advanceMinutes(int minutes) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.server;
 
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
@@ -22,6 +23,7 @@ import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -67,6 +69,11 @@ final class ScriptedOrders {
                 .value(0)
                 .timeMs(1);
         switch (Messages.getTemplateId(frame, offset)) {
+            case UpdateListenKeyDecoder.TEMPLATE_ID -> {
+                effects.add(
+                        wrapDecoder(new UpdateListenKeyDecoder(), frame, offset).action() + " listen key");
+                result.value(Limits.LISTEN_KEY_LIFETIME_MS);
+            }
             case PlaceOrderDecoder.TEMPLATE_ID -> {
                 var place = wrapDecoder(new PlaceOrderDecoder(), frame, offset);
                 placeOrder(place.marketId(), place.clientOrderId(), place.priceTicks(), 0, result);

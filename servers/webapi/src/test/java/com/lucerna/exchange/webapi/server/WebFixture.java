@@ -24,6 +24,7 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
+import com.lucerna.exchange.webapi.session.RulesTracker;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -89,7 +90,9 @@ final class WebFixture implements AutoCloseable {
                 network::createClientNetwork,
                 (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, (group, clientNetwork) -> {
-            var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
+            var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
+            var catalog = new MarketCatalog(observer);
+            var rules = new RulesTracker(observer);
             return new AccountSessions(
                     catalog,
                     key -> {
@@ -99,6 +102,7 @@ final class WebFixture implements AutoCloseable {
                                 clientNetwork,
                                 SessionOptions.createDefault(List.of(address), key),
                                 new UserStream(catalog, "USDT", clock),
+                                rules,
                                 clock);
                     },
                     clock,

@@ -8,6 +8,8 @@ import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
@@ -37,16 +39,23 @@ final class Administration {
 
     private final ExchangeState state;
 
+    private final EventWriter events;
     private final Sessions sessions;
     private final Pricing pricing;
     private final Genesis genesis;
     private final SignatureVerifier verifier;
 
     Administration(
-            ExchangeState state, Sessions sessions, Pricing pricing, Genesis genesis, SignatureVerifier verifier) {
+            ExchangeState state,
+            EventWriter events,
+            Sessions sessions,
+            Pricing pricing,
+            Genesis genesis,
+            SignatureVerifier verifier) {
 
         this.state = state;
 
+        this.events = events;
         this.sessions = sessions;
         this.pricing = pricing;
         this.genesis = genesis;
@@ -152,6 +161,17 @@ final class Administration {
     private void setLimits(int accountId, int maxOpenOrders, int requestsPerSecond) {
         checkRange(SetAccountDecoder.maxOpenOrdersId(), maxOpenOrders, 0, Integer.MAX_VALUE);
         checkRange(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond, 0, Integer.MAX_VALUE);
+        if (state.hasRules(RulesVersion.V5)
+                && state.accounts.containsKey(accountId)
+                && state.getAccount(accountId).requestsPerSecond != requestsPerSecond) {
+            events.emitRecord(
+                    OutputRecord.ROUTE_GATEWAY,
+                    OutputRecord.ALL_SHARDS,
+                    events.beginMessage(new AccountChangedOutputEncoder())
+                            .accountId(accountId)
+                            .requestsPerSecond(requestsPerSecond)
+                            .position(state.position));
+        }
         Account account = state.ensureAccount(accountId);
         account.maxOpenOrders = maxOpenOrders == 0 ? Account.DEFAULT_MAX_OPEN_ORDERS : maxOpenOrders;
         account.requestsPerSecond = requestsPerSecond;
@@ -192,6 +212,9 @@ final class Administration {
                             ? listed.parameters.symbol.equals(parameters.symbol)
                             : state.markets.values().stream()
                                     .noneMatch(other -> other.parameters.symbol.equalsIgnoreCase(parameters.symbol)));
+        }
+        if (state.hasRules(RulesVersion.V5) && !state.markets.containsKey(parameters.marketId)) {
+            checkField(SetMarketDecoder.marketIdId(), state.markets.higherKey(parameters.marketId) == null);
         }
         BigInteger[] unitAndRemainder =
                 multiply(parameters.tickSizeNanos, parameters.lotSizeNanos).divideAndRemainder(BigInteger.TEN.pow(12));

@@ -43,6 +43,7 @@ import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.Arrays;
@@ -96,6 +97,9 @@ final class MessageValidator {
                 || decoder instanceof TimedShardLostInputDecoder
                 || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();
+        }
+        if (decoder instanceof UpdateListenKeyDecoder) {
+            return version < 4 ? -1 : decoder.sbeBlockLength();
         }
         if (version > 1) {
             return decoder.sbeBlockLength();
@@ -166,6 +170,7 @@ final class MessageValidator {
             case CancelMatchingOrderDecoder command ->
                 areDefined(command.requiresTrigger().value());
             case AmendMatchingOrderDecoder command -> areDefined(command.side().value());
+            case UpdateListenKeyDecoder command -> areDefined(command.action().value());
             case MassCancelDecoder command -> areDefined(command.side().value());
             case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
             case SetMarketModeDecoder command ->

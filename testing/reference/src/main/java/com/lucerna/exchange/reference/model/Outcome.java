@@ -22,6 +22,10 @@ record Outcome(
         return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, commandIndex, OrderReason.PLACED, false);
     }
 
+    static Outcome describeListenKey(int generation, long remainingMs) {
+        return new Outcome(ResultCode.OK, OrderStatus.NONE, generation, 0, 0, remainingMs, OrderReason.PLACED, false);
+    }
+
     static Outcome describeOrder(ResultCode code, Order order) {
         long remainingLots = order.isActive() ? order.getRemainingLots() : 0;
         return new Outcome(

@@ -30,6 +30,7 @@ import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -63,7 +64,7 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Administration administration;
 
     public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
-        administration = new Administration(state, sessions, pricing, genesis, verifier);
+        administration = new Administration(state, events, sessions, pricing, genesis, verifier);
         state.epochLengthMs = genesis.getEpochLengthMs();
         state.keys.put(
                 Limits.ADMIN_KEY_ID, new ExchangeState.Key(Limits.ADMIN_KEY_ID, state.feeAccount, GENESIS_KEY_SCOPES));
@@ -137,6 +138,10 @@ public final class ReferenceEngine implements BatchExecutor {
                 case AmendMatchingOrderDecoder command -> orderEntry.amendMatchingOrder(authorizeTrading(key), command);
                 case MassCancelDecoder command -> orderEntry.massCancelOrders(authorizeTrading(key), command);
                 case SetDeadManSwitchDecoder command -> timers.setDeadManSwitch(authorizeTrading(key), command);
+                case UpdateListenKeyDecoder command -> {
+                    require(ScopesDecoder.read(key.scopes()), ResultCode.NOT_PERMITTED);
+                    yield sessions.listenKeys.updateListenKey(key, command.action());
+                }
                 case WithdrawDecoder command -> {
                     require(ScopesDecoder.withdraw(key.scopes()), ResultCode.NOT_PERMITTED);
                     yield ledger.withdrawCash(key.account(), command.amount());
@@ -199,6 +204,9 @@ public final class ReferenceEngine implements BatchExecutor {
             idempotency.removeAllEntries();
         }
 
+        if (rulesVersion < RulesVersion.V5) {
+            sessions.listenKeys.returnToVersion4();
+        }
         state.rulesVersion = rulesVersion;
         clocks.applyRulesVersion();
 

@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
 
 /** Logins, disconnects, and the exactly-once execution of requests. */
 final class Sessions {
-    private static final int MAX_SESSIONS_PER_KEY = 256;
+    static final int MAX_SESSIONS_PER_KEY = 256;
     private static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
     private static final int REDUCED_WINDOW_SIZE = 32;
 
@@ -35,12 +35,15 @@ final class Sessions {
         Outcome executeCommand(Session session, EncodedMessage command);
     }
 
+    final ListenKeys listenKeys;
+
     private final ExchangeState state;
     private final EventWriter events;
 
     Sessions(ExchangeState state, EventWriter events) {
         this.state = state;
         this.events = events;
+        listenKeys = new ListenKeys(state, events);
     }
 
     void handleLogin(int shardId, LoginInputDecoder login) {
@@ -103,7 +106,10 @@ final class Sessions {
     }
 
     private void acceptLogin(int shardId, Session session) {
+        int listenKeyGeneration = listenKeys.refreshAtLogin(session);
         LoginOutputEncoder output = events.beginMessage(new LoginOutputEncoder())
+                .position(state.position)
+                .listenKeyGeneration(listenKeyGeneration)
                 .loginId(session.loginId)
                 .status(LoginStatus.ACCEPTED)
                 .sessionId(session.id)

@@ -42,6 +42,11 @@ public final class CommandResult {
         ResultRecord.ORDER_ID.set(record, fieldId);
     }
 
+    public void describeListenKey(int generation, long remainingMs) {
+        ResultRecord.ORDER_ID.set(record, generation);
+        ResultRecord.VALUE.set(record, remainingMs);
+    }
+
     public void markRetry() {
         if (state.getRules().hasIdempotencyTable()) {
             ResultRecord.CODE.set(record, ResultRecord.RETRY_FLAG);

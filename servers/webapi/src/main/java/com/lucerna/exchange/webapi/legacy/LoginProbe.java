@@ -1,4 +1,4 @@
-package com.lucerna.exchange.webapi.session;
+package com.lucerna.exchange.webapi.legacy;
 
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -12,6 +12,7 @@ import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.session.CallTimeouts;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 
@@ -19,9 +20,9 @@ import org.agrona.DirectBuffer;
  * Logs an API key in on a slot and disconnects at once. A session keeps the highest connection number that it has seen,
  * and a refusal reports it, so a slot is a replicated register whose value only rises.
  */
-public record LoginProbe(Network network, SessionOptions options, CallTimeouts timeouts) {
+record LoginProbe(Network network, SessionOptions options, CallTimeouts timeouts) {
     /** Raises the slot's connection number to at least {@code connectionNumber}, and returns it. */
-    public CompletableFuture<Long> logIn(int slot, long connectionNumber) {
+    CompletableFuture<Long> logIn(int slot, long connectionNumber) {
         var attempt = new Attempt(options.withSlot(slot), connectionNumber, new CompletableFuture<>());
         Link link = network.connect(options.gateways().getFirst(), LinkKind.CLIENT, attempt);
         return timeouts.limitWait(attempt.result()).whenComplete((_, _) -> link.close());

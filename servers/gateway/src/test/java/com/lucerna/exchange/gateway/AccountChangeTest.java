@@ -1,0 +1,72 @@
+package com.lucerna.exchange.gateway;
+
+import static com.lucerna.exchange.gateway.TestMessages.ORDER;
+import static com.lucerna.exchange.gateway.TestMessages.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.KeyChangedOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A change of an account or key reaches its open sessions, also if the notice is lost with a leader. */
+class AccountChangeTest {
+    private final ShardFixture fixture = ShardFixture.createStarted();
+    private final TestClient client = fixture.logIn(1, 0);
+
+    @Test
+    void appliesALoweredRateLimitAndIgnoresAnOlderOne() {
+        sendRateLimit(1, 20);
+        sendRateLimit(1_000_000, 19);
+
+        assertThat(sendOrders()).anyMatch(reply -> reply.contains("RATE_LIMITED"));
+    }
+
+    @Test
+    void forwardsTheEndOfAListenKey() {
+        fixture.leader.sendOutput(encode(
+                new KeyChangedOutputEncoder(),
+                change -> change.sessionId(client.sessionId)
+                        .connectionId(client.connectionId)
+                        .listenKeyGeneration(3)));
+
+        assertThat(client.takeReceived()).containsExactly("listen key 3");
+    }
+
+    @Test
+    void learnsOfMissedChangesFromTheNextLeader() {
+        fixture.electLeader(1);
+        fixture.advance(600);
+        assertThat(fixture.leader.takeReceived()).contains("login");
+
+        fixture.leader.sendOutput(encode(
+                new LoginOutputEncoder(),
+                login -> login.loginId(fixture.leader.lastLoginId)
+                        .status(LoginStatus.ACCEPTED)
+                        .accountId(fixture.accountId)
+                        .requestsPerSecond(1)
+                        .position(20)
+                        .listenKeyGeneration(3)));
+
+        assertThat(client.takeReceived()).contains("listen key 3");
+        assertThat(sendOrders()).anyMatch(reply -> reply.contains("RATE_LIMITED"));
+    }
+
+    private void sendRateLimit(int requestsPerSecond, long position) {
+        fixture.leader.sendOutput(encode(
+                new AccountChangedOutputEncoder(),
+                change -> change.accountId(fixture.accountId)
+                        .requestsPerSecond(requestsPerSecond)
+                        .position(position)));
+        fixture.runUntilIdle();
+    }
+
+    private List<String> sendOrders() {
+        for (int sequence = 1; sequence <= 5; sequence++) {
+            client.sendRequests(sequence, ORDER);
+        }
+        return client.takeReceived();
+    }
+}

@@ -1,0 +1,116 @@
+package com.lucerna.exchange.reference;
+
+import static com.lucerna.exchange.protocol.sbe.ListenKeyAction.CREATE;
+import static com.lucerna.exchange.protocol.sbe.ListenKeyAction.DELETE;
+import static com.lucerna.exchange.protocol.sbe.ListenKeyAction.READ;
+import static com.lucerna.exchange.protocol.sbe.ListenKeyAction.RENEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.ListenKeyRegister;
+import com.lucerna.exchange.protocol.sbe.KeyChangedOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateListenKeyEncoder;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.Inputs;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ListenKeyScenarioTest extends ScenarioSupport {
+    private static final long HOUR_MS = 3_600_000;
+
+    private record State(long generation, long remainingMs) {}
+
+    @BeforeEach
+    void logIn() {
+        createTrader(A, 0);
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+    }
+
+    @Test
+    void expiresAnHourAfterItsLastRenewal() {
+        assertThat(executeAction(CREATE)).isEqualTo(new State(0, HOUR_MS));
+        driver.advanceTime(HOUR_MS - 1);
+        assertThat(executeAction(READ)).isEqualTo(new State(0, 1));
+        assertThat(executeAction(RENEW)).isEqualTo(new State(0, HOUR_MS));
+        driver.advanceTime(HOUR_MS);
+
+        assertThat(executeAction(RENEW)).isEqualTo(new State(1, 0));
+        assertThat(executeAction(CREATE)).isEqualTo(new State(1, HOUR_MS));
+    }
+
+    @Test
+    void reportsADeletionToEachWebSessionAndEachLaterLogin() {
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT + 1, false);
+
+        assertThat(executeAction(DELETE)).isEqualTo(new State(1, 0));
+        assertThat(executeAction(DELETE)).isEqualTo(new State(1, 0));
+
+        assertThat(takeMessages(KeyChangedOutputDecoder.class))
+                .extracting(KeyChangedOutputDecoder::listenKeyGeneration)
+                .containsExactly(1, 1);
+        assertThat(driver.logInKey(A, Limits.FIRST_WEB_SLOT + 2, false).listenKeyGeneration())
+                .isOne();
+    }
+
+    @Test
+    void keepsItsStateAcrossChangesOfTheRulesVersion() {
+        executor.setRulesVersion(RulesVersion.V4);
+        raiseRegister(new ListenKeyRegister(7, driver.getTimeMs() + 5_000));
+        assertThat(sendAction(READ).code()).isEqualTo(ResultCode.MALFORMED);
+
+        executor.setRulesVersion(RulesVersion.V5);
+        assertThat(executeAction(READ)).isEqualTo(new State(7, 5_000));
+        executeAction(DELETE);
+        executeAction(CREATE);
+
+        executor.setRulesVersion(RulesVersion.V4);
+        assertThat(raiseRegister(ListenKeyRegister.UNUSED))
+                .isEqualTo(new ListenKeyRegister(8, driver.getTimeMs() + HOUR_MS));
+    }
+
+    /** The histories include the register writes of an earlier release's gateway, and returns to rules version 4. */
+    @Test
+    void neverRevivesAnEndedGeneration() {
+        var draws = new Draws(1);
+        State previous = executeAction(DELETE);
+        for (int step = 0; step < 200; step++) {
+            if (step == 0 || draws.drawChance(0.1)) {
+                executor.setRulesVersion(RulesVersion.V4);
+                executor.setRulesVersion(RulesVersion.V5);
+            } else if (draws.drawChance(0.3)) {
+                raiseRegister(new ListenKeyRegister(
+                        (int) previous.generation() + draws.drawInt(-1, 1),
+                        draws.pickOne(0L, driver.getTimeMs() + HOUR_MS)));
+            }
+            driver.advanceTime(draws.pickOne(0L, 1_500L, HOUR_MS / 2));
+
+            State next = executeAction(draws.pickOne(READ, CREATE, RENEW, DELETE));
+
+            assertThat(next.generation()).isGreaterThanOrEqualTo(previous.generation());
+            assertThat(next.remainingMs()).isBetween(0L, HOUR_MS);
+            previous = next;
+        }
+    }
+
+    private ListenKeyRegister raiseRegister(ListenKeyRegister register) {
+        driver.executeInputs(Inputs.encodeLogin(A, ListenKeyRegister.SLOT, false, register.encodeNumber(), 1));
+        return ListenKeyRegister.decodeNumber(
+                takeMessages(LoginOutputDecoder.class).getLast().connectionNumber());
+    }
+
+    private State executeAction(ListenKeyAction action) {
+        ResultDecoder result = sendAction(action);
+        assertThat(result.code()).isEqualTo(ResultCode.OK);
+        return new State(result.orderId(), result.value());
+    }
+
+    private ResultDecoder sendAction(ListenKeyAction action) {
+        return driver.sendCommand(
+                A, EncodedMessage.encodeMessage(new UpdateListenKeyEncoder(), command -> command.action(action)));
+    }
+}
