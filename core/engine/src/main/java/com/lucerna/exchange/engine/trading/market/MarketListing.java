@@ -44,6 +44,12 @@ public final class MarketListing {
         checkField(
                 SetMarketDecoder.symbolId(),
                 !state.getRules().fixesSymbolAtListing() || keepsSymbolsUnambiguous(symbol, market));
+        // The web API names markets in the order of their ids, so a lower id could take the name of a listed market.
+        checkField(
+                SetMarketDecoder.marketIdId(),
+                market != null
+                        || !state.getRules().requiresAscendingMarketIds()
+                        || command.marketId() > state.markets.getMaxMarketId());
         int maxPriceTicks = selectMaxPrice(command, market);
         if (market == null) {
             long record = state.markets.table.allocateRecord();
