@@ -38,7 +38,7 @@ public final class BalanceEndpoints {
     public CompletableFuture<JsonNode> getAccount(WebAccount account, boolean hasAllMarkets) {
         return account.limitLists(() -> readAccount(account, hasAllMarkets).thenApplyAsync(view -> {
             AccountState state = view.state();
-            ObjectNode reply = addAvailableAmounts(Json.createObject(), state)
+            ObjectNode reply = addAvailableAmounts(account.formatPermissions(), state)
                     .put("totalWalletBalance", Json.formatCash(state.cash()))
                     .put("totalCrossWalletBalance", Json.formatCash(state.cash()))
                     .put("totalMarginBalance", Json.formatCash(state.equity()))
@@ -112,6 +112,8 @@ public final class BalanceEndpoints {
         long exposure = market.computeNotional(
                 position.markPriceTicks(),
                 Math.max(position.lots() + position.openBuyLots(), position.openSellLots() - position.lots()));
+        long initialMargin = brackets.computeInitialMargin(exposure);
+        long positionMargin = brackets.computeInitialMargin(Math.abs(notional));
         // The account and positionRisk calls spell the profit and the notional limit differently.
         ObjectNode reply = Json.createObject()
                 .put("symbol", market.getSymbol())
@@ -123,11 +125,14 @@ public final class BalanceEndpoints {
                 .put("unRealizedProfit", Json.formatCash(notional - position.cost()))
                 .put("unrealizedProfit", Json.formatCash(notional - position.cost()))
                 .put("liquidationPrice", market.formatPrice(liquidationTicks))
-                .put("initialMargin", Json.formatCash(brackets.computeInitialMargin(exposure)))
-                .put("maintMargin", Json.formatCash(brackets.computeInitialMargin(Math.abs(notional)) / 2))
+                .put("initialMargin", Json.formatCash(initialMargin))
+                .put("positionInitialMargin", Json.formatCash(positionMargin))
+                .put("openOrderInitialMargin", Json.formatCash(initialMargin - positionMargin))
+                .put("maintMargin", Json.formatCash(positionMargin / 2))
                 .put("maxNotionalValue", brackets.formatMaxNotional())
                 .put("maxNotional", brackets.formatMaxNotional())
                 .put("isolated", false)
+                .put("isAutoAddMargin", "false")
                 .put("isolatedMargin", "0")
                 .put("isolatedWallet", "0")
                 .put("marginType", "cross")

@@ -25,8 +25,9 @@ public final class ConfigurationEndpoints {
 
     public CompletableFuture<JsonNode> getModes(WebAccount account) {
         return readMarkets(account)
-                .thenApply(
-                        _ -> Json.createObject().put("dualSidePosition", false).put("multiAssetsMargin", false));
+                .thenApply(_ -> account.formatPermissions()
+                        .put("dualSidePosition", false)
+                        .put("multiAssetsMargin", false));
     }
 
     /** Succeeds only if the parameter {@code name} asks for {@code onlyValue}, which holds already. */

@@ -98,7 +98,15 @@ public final class OrderFormat {
                         order.isPostOnly() ? "GTX" : order.timeInForce().name())
                 .put("reduceOnly", order.isReduceOnly())
                 .put("closePosition", false)
+                .put("priceMatch", "NONE")
+                .put("priceProtect", false)
                 .put("workingType", "MARK_PRICE");
+        switch (order.selfTradeMode()) {
+            case CANCEL_MAKER, CANCEL_TAKER, CANCEL_BOTH ->
+                reply.put(
+                        "selfTradePreventionMode", order.selfTradeMode().name().replace("CANCEL", "EXPIRE"));
+            default -> {}
+        }
         if (order.timeInForce() != TimeInForce.GTD || order.expireTimeMs() != 0) {
             reply.put("goodTillDate", order.expireTimeMs());
         }

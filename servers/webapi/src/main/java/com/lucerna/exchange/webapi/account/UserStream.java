@@ -54,6 +54,8 @@ public final class UserStream {
             Map.entry("positionSide", "ps"),
             Map.entry("workingType", "wt"),
             Map.entry("closePosition", "cp"),
+            Map.entry("priceMatch", "pm"),
+            Map.entry("priceProtect", "pP"),
             Map.entry("goodTillDate", "gtd"),
             Map.entry("algoId", "aid"),
             Map.entry("clientAlgoId", "caid"),

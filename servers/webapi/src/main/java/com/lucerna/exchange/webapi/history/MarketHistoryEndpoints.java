@@ -119,6 +119,7 @@ public final class MarketHistoryEndpoints {
                 .put("qty", market.formatQuantity(trade.lots()))
                 .put("quoteQty", formatTurnover(trade.priceTicks() * trade.lots(), market))
                 .put("time", trade.timeMs())
+                .put("isRPITrade", false)
                 .put("isBuyerMaker", trade.takerSide() == Side.SELL);
     }
 
@@ -127,6 +128,7 @@ public final class MarketHistoryEndpoints {
                 .put("a", trade.tradeId())
                 .put("p", market.formatPrice(trade.priceTicks()))
                 .put("q", market.formatQuantity(trade.lots()))
+                .put("nq", market.formatQuantity(trade.lots()))
                 .put("f", trade.tradeId())
                 .put("l", trade.tradeId())
                 .put("T", trade.timeMs())

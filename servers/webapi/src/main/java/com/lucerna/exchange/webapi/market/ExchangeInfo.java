@@ -83,6 +83,12 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                 .put("baseAsset", baseAsset)
                 .put("quoteAsset", quoteAsset)
                 .put("marginAsset", quoteAsset)
+                .put(
+                        "liquidationFee",
+                        Json.toFraction(parameters.liquidationPenaltyPpm()).toPlainString())
+                .put(
+                        "marketTakeBound",
+                        Json.toFraction(parameters.priceBandPpm()).toPlainString())
                 .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))
                 .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()))
                 .put("quotePrecision", Decimals.toCashAmount(1).scale());

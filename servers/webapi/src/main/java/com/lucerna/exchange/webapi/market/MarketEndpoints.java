@@ -39,6 +39,7 @@ public final class MarketEndpoints {
                         .readDepth()
                         .thenApply(depth -> Json.createObject()
                                 .put("lastUpdateId", depth.sequence())
+                                .put("E", clock.time())
                                 .put("T", clock.time())
                                 .set(
                                         "bids",
@@ -75,6 +76,7 @@ public final class MarketEndpoints {
         Depth.Level bid = MarketStream.getBest(depth.bids());
         Depth.Level ask = MarketStream.getBest(depth.asks());
         return startReply(market)
+                .put("lastUpdateId", depth.sequence())
                 .put("bidPrice", market.formatPrice(bid.priceTicks()))
                 .put("bidQty", market.formatQuantity(bid.lots()))
                 .put("askPrice", market.formatPrice(ask.priceTicks()))

@@ -164,6 +164,7 @@ final class MarketStream {
                     Topic.AGGREGATE_TRADE,
                     "aggTrade",
                     event -> addTradeFields(event)
+                            .set("nq", event.get("q"))
                             .put("a", trade.sequence())
                             .put("f", trade.sequence())
                             .put("l", trade.sequence()));

@@ -1,0 +1,195 @@
+// Compares every reply, event and error with Binance's definitions. web-clients.test.js runs it.
+// binance-differences.json lists the exceptions, in the notation of listDifferences. UPDATE_DIFFERENCES=1 rewrites it.
+import assert from "node:assert/strict";
+import { subscribe } from "node:diagnostics_channel";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { before, test } from "node:test";
+import ccxt from "ccxt";
+import { collectEvents, createClient } from "./binance-client.js";
+import { listDifferences, listPayloadTypes } from "./binance-definitions.js";
+import { Deployment, ROOT, waitUntil } from "./deployment.js";
+
+const DIFFERENCES_PATH = join(ROOT, "testing/acceptance/binance-differences.json");
+const symbol = "BTCUSDT";
+const bid = { symbol, side: "BUY", type: "LIMIT", timeInForce: "GTC", quantity: 1, price: 99 };
+const stop = { algoType: "CONDITIONAL", symbol, side: "BUY", type: "STOP_MARKET", quantity: 1, triggerPrice: 110 };
+const deployment = new Deployment(process.env.LUCERNA_DIR);
+const differencesByMethod = {};
+const calledRoutes = new Set();
+const eventsByMethod = {};
+let maker, taker, oracle;
+
+const readSource = (name) =>
+  readFileSync(join(ROOT, "servers/webapi/src/main/java/com/lucerna/exchange/webapi", `${name}.java`), "utf8");
+const listMatches = (text, pattern) => [...text.matchAll(pattern)].map(([, group]) => group);
+
+function compareValue(className, method, value, label = method) {
+  const key = `${className}.${label}`;
+  const differences = listDifferences(value, listPayloadTypes(className, method));
+  differencesByMethod[key] = [...new Set([...(differencesByMethod[key] ?? []), ...differences])].sort();
+  return value;
+}
+
+const compareCall = async (method, parameters, client = maker) =>
+  compareValue("RestAPI", method, await client.callRest(method, parameters));
+
+async function createTrader(amount) {
+  const account = await deployment.createAccount("read,trade");
+  await deployment.run("wallet", "--account", account.account, "--fund", amount);
+  await deployment.run("deposit", "--account", account.account, "--amount", amount);
+  const client = createClient(account, deployment.listWebPorts()[0]);
+  const readBalance = async () => Number((await client.callRest("futuresAccountBalanceV3"))[0].balance);
+  await waitUntil("the deposit is credited", () => readBalance().catch(() => 0));
+  return client;
+}
+
+before(async () => {
+  subscribe("http.client.request.start", ({ request }) =>
+    calledRoutes.add(`${request.method} ${request.path.split("?")[0]}`),
+  );
+  await deployment.run("cluster", "up");
+  const parameters = [
+    "--tick=0.01",
+    "--lot=0.001",
+    "index_timeout_ms=0",
+    "max_basis_ppm=0",
+    "funding_interval_ms=1000",
+  ];
+  await deployment.run("admin", "set-market", symbol, ...parameters);
+  oracle = await deployment.createAccount("read,oracle");
+  await deployment.run("price", symbol, 100, "--key", oracle.key);
+  [maker, taker] = [await createTrader(10_000), await createTrader(15)];
+
+  const streams = await maker.sdk.websocketStreams.connect();
+  let replyCount = 0;
+  streams.on("message", (text) => (replyCount += "id" in JSON.parse(text) ? 1 : 0));
+  const subscriptions = {
+    userData: (await compareCall("startUserDataStream")).listenKey,
+    aggregateTradeStreams: { symbol },
+    diffBookDepthStreams: { symbol },
+    partialBookDepthStreams: { symbol, levels: "5" },
+    individualSymbolBookTickerStreams: { symbol },
+    individualSymbolMiniTickerStream: { symbol },
+    individualSymbolTickerStreams: { symbol },
+    markPriceStream: { symbol },
+  };
+  for (const [method, argument] of Object.entries(subscriptions)) {
+    eventsByMethod[method] = collectEvents(streams[method](argument));
+  }
+  await waitUntil("every stream runs", () => replyCount >= Object.keys(subscriptions).length);
+  await compareCall("newOrder", bid);
+  await compareCall("newOrder", { ...bid, side: "SELL", quantity: 2, price: 100 });
+  await compareCall("newOrder", { symbol, side: "BUY", type: "MARKET", quantity: 1 }, taker);
+});
+
+test("compares the replies to REST calls", async () => {
+  const { orderId } = await compareCall("newOrder", bid);
+  await compareCall("modifyOrder", { symbol, orderId, side: "BUY", quantity: 2, price: 98 });
+  await compareCall("queryOrder", { symbol, orderId });
+  await compareCall("cancelOrder", { symbol, orderId });
+  const [item] = await compareCall("placeMultipleOrders", { batchOrders: [bid] });
+  await compareCall("cancelMultipleOrders", { symbol, orderIdList: [item.orderId] });
+  const { algoId } = await compareCall("newAlgoOrder", stop);
+  await compareCall("currentAllAlgoOpenOrders");
+  await compareCall("queryAlgoOrder", { algoId });
+  await compareCall("cancelAlgoOrder", { algoId });
+  await compareCall("autoCancelAllOpenOrders", { symbol, countdownTime: 0 });
+  const { brackets } = await compareCall("notionalAndLeverageBrackets", { symbol });
+  await compareCall("changeInitialLeverage", { symbol, leverage: brackets[0].initialLeverage });
+  await compareCall("changeMarginType", { symbol, marginType: "CROSSED" });
+  await compareCall("changePositionMode", { dualSidePosition: "false" });
+  await compareCall("changeMultiAssetsMode", { multiAssetsMargin: "false" });
+  await compareCall("klineCandlestickData", { symbol, interval: "1m" });
+  assert.deepEqual(await maker.callRest("testConnectivity"), {});
+  const methods = `checkServerTime exchangeInformation orderBook ticker24hrPriceChangeStatistics symbolOrderBookTicker
+    symbolPriceTicker symbolPriceTickerV2 markPrice openInterest recentTradesList oldTradesLookup
+    compressedAggregateTradesList getFundingRateHistory accountInformationV2 accountInformationV3 futuresAccountBalanceV2
+    futuresAccountBalanceV3 positionInformationV2 positionInformationV3 futuresAccountConfiguration symbolConfiguration
+    userCommissionRate getCurrentPositionMode getCurrentMultiAssetsMode currentAllOpenOrders allOrders accountTradeList
+    getIncomeHistory cancelAllAlgoOpenOrders keepaliveUserDataStream`;
+  for (const method of methods.split(/\s+/)) await compareCall(method, { symbol });
+});
+
+test("compares the replies to WebSocket calls", async () => {
+  const connection = await maker.sdk.websocketAPI.connect();
+  const compareSocketCall = async (method, parameters) =>
+    compareValue("WebsocketAPIConnection", method, (await connection[method]({ ...parameters })).data);
+  const { orderId } = await compareSocketCall("newOrder", bid);
+  await compareSocketCall("modifyOrder", { symbol, orderId, side: "BUY", quantity: 2, price: 98 });
+  await compareSocketCall("queryOrder", { symbol, orderId });
+  await compareSocketCall("cancelOrder", { symbol, orderId });
+  await compareSocketCall("cancelAlgoOrder", { algoId: (await compareSocketCall("newAlgoOrder", stop)).algoId });
+  const methods = `accountInformation accountInformationV2 futuresAccountBalance futuresAccountBalanceV2
+    positionInformation positionInformationV2 orderBook symbolOrderBookTicker symbolPriceTicker startUserDataStream
+    keepaliveUserDataStream closeUserDataStream`;
+  for (const method of methods.split(/\s+/)) await compareSocketCall(method, { symbol });
+});
+
+test("compares the events of every stream", async () => {
+  const { userData, ...marketStreams } = eventsByMethod;
+  for (const [method, events] of Object.entries(marketStreams)) {
+    // A ticker has all its fields after the first trade.
+    const isComplete = (event) => Number(event.v) !== 0;
+    await waitUntil(`${method} has a complete event`, () => events.some(isComplete));
+    // An update of the book may have the levels of only one side.
+    const event = events.findLast(isComplete);
+    const levels = Array.isArray(event.b) && { b: events.flatMap(({ b }) => b), a: events.flatMap(({ a }) => a) };
+    compareValue("WebsocketStreamsConnection", method, { ...event, ...levels });
+  }
+  await waitUntil("the deleted listen key expires", () => userData.some(({ e }) => e === "listenKeyExpired"));
+  for (const event of userData.filter(({ a }) => a?.m !== "FUNDING_FEE")) {
+    compareValue("WebsocketStreamsConnection", "userData", event, event.e);
+  }
+});
+
+test("compares the orders of a liquidation", async () => {
+  await compareCall("cancelAllOpenOrders", { symbol });
+  await deployment.run("price", symbol, 80, "--key", oracle.key);
+  await waitUntil("the taker is liquidated", async () => (await taker.callRest("usersForceOrders")).length > 0);
+  await compareCall("usersForceOrders", {}, taker);
+  assert.deepEqual(await taker.callRest("closeUserDataStream"), {});
+});
+
+test("has called every route", () => {
+  const sources = ["server/WebApi", "history/AccountHistoryEndpoints", "history/MarketHistoryEndpoints"].map(
+    readSource,
+  );
+  const routes = listMatches(sources.join(), /"([A-Z]+ \/fapi\/v\d\/[^"]+)"/g);
+  assert.ok(routes.length > 40, `routeCount=${routes.length}`);
+  assert.deepEqual(
+    routes.filter((route) => !calledRoutes.has(route)),
+    [],
+  );
+});
+
+test("differs from Binance's definitions only by the listed exceptions", () => {
+  const entries = Object.entries(differencesByMethod).map(([key, differences]) => [key, differences.join(" ")]);
+  const actual = Object.fromEntries(entries.sort());
+  if (process.env.UPDATE_DIFFERENCES) writeFileSync(DIFFERENCES_PATH, `${JSON.stringify(actual, null, 2)}\n`);
+  assert.deepEqual(actual, JSON.parse(readFileSync(DIFFERENCES_PATH, "utf8")));
+});
+
+// Binance's SDK defines no error codes, so CCXT's table of them is the reference.
+test("uses only Binance's error codes, each with its meaning", () => {
+  const { exceptions } = new ccxt.binanceusdm();
+  const codes = [...new Set(listMatches(readSource("call/ApiException"), /[=>] (-\d{4});/g))].sort();
+  const getClassName = (code) => (exceptions.linear.exact[code] ?? exceptions.exact[code])?.name;
+  const codesByClass = {};
+  codes.forEach((code) => (codesByClass[getClassName(code)] ??= []).push(Number(code)));
+  assert.deepEqual(codesByClass, {
+    OperationFailed: [-1000, -1008, -2023],
+    RateLimitExceeded: [-1003],
+    RequestTimeout: [-1007],
+    BadRequest: [-1020, -1102, -1104, -1127, -1130, -4002, -4005, -4015, -4028],
+    InvalidNonce: [-1021],
+    AuthenticationError: [-1022, -1125, -2015],
+    BadSymbol: [-1121],
+    InvalidOrder: [-2010, -2022, -4116],
+    OrderNotFound: [-2011, -2013],
+    InsufficientFunds: [-2019],
+    OrderImmediatelyFillable: [-2021],
+    OperationRejected: [-2025, -2027, -4131],
+    OrderNotFillable: [-5021, -5022],
+  });
+});
