@@ -198,3 +198,17 @@ them with the trading rules. The repair is its own.
 | `DifferentialTest` | **Weaker** for the released rules, and repaired. Every history had started under version 3, and two thirds stayed there. They all started under version 4, so version 3 had an expected quarter of its earlier batches, and no check of the outcomes reached. Each seed now starts under each version, and the outcomes are checked under 3 and 4. It found no difference |
 
 `RandomHistory` draws neither matching command; `MatchingCommandScenarioTest` compares the engines on those.
+
+## Steady time
+
+A model that wrote none of these changes read them. Its verdicts are model-labelled, and the repairs are its own.
+
+| Change | Verdict |
+| --- | --- |
+| `UnconfirmedStepScenarioTest` became `ClockStepScenarios` and two subclasses | As strict under rules version 4: every case and assertion stays. Version 5 lacked a login during a step and a disconnect from before one, which it now has |
+| `ClockScenarioTest.suspensionMakesPricesStaleAndStartsOneGracePeriod` advanced steady time too | **Weaker**, and it hid a regression. The original case is back, and passes with the fix |
+| `ClockScenarioTest`: the slewed log and the restart with earlier clocks supply steady time; the request lifetime is negative | As strict with `SteadyTimeTest`, since the operator now computes that time. A positive expiry still outlives an undone step, which is a documented limit |
+| `LogClockTest`: a stepped peer always reports the true confirmed time | **Weaker**: no case had a wrong confirmed time any more. One was added, in which the leader's time replaces it |
+| `LogClockTest`: the step of one second moves all clocks | Right, since the filter now runs on the median. A case for the own clock alone was added |
+| `LogClockRestartTest`, `StepFilterTest` | As strict: an internal flag gave way to the exact time, and an expected failure now passes |
+| `ClockJumpTest`, `ClockDifferentialTest`, the clock step of `CancelOnDisconnectTest` | Stricter: more rules versions, and an expected failure now passes |

@@ -40,7 +40,7 @@ runs on the median, and its result is copied among the operators by the same `Sh
 
 ## Cost
 
-Each batch has 14 more bytes. A pause that the hypervisor hides from `CLOCK_BOOTTIME` no longer counts toward timers, the age of prices or the outage grace period.
+Each batch has 14 more bytes. A pause that the hypervisor hides from `CLOCK_BOOTTIME` no longer counts toward timers.
 The leader's monotonic clock is trusted, where the median used to outvote it.
 
 | Lines | Before | After |
@@ -52,3 +52,17 @@ The leader's monotonic clock is trusted, where the median used to outvote it.
 
 The estimate that the total would shrink was wrong: earlier rules must replay, and absolute expiries still need the median and the step filter.
 `LegacyClockStep` is a class and not a package, because it and the state refer to each other.
+
+## An independent test
+
+Another model tested the change, so its findings are model-labelled. Each fix has a test that failed without it.
+
+| Sequence | Result | Fix |
+| --- | --- | --- |
+| All wall clocks step by 12 s, as after a hidden pause, and two markets report one after the other (real processes) | A solvent hedged account was liquidated, and its counterparty got a haircut | The excess of wall time over steady time ages prices and counts as an outage. Shifting the stored times costs nothing between steps. A wrong step delays liquidations by 30 s, as under rules version 4 |
+| All operators restart, one with a clock that is an hour fast, and the third 3 s late (real processes) | A dead-man switch of 10 minutes fired at once | With two clocks that disagree, the leader waits until 10 s after its start. Waiting longer would let one wrong clock and one lost operator stop the exchange |
+| The new cluster is down for 6 s just after a handoff, while the old one still runs (simulator) | The timer was late: the restarted operators took their replay of the last batch for the moment at which it was logged | That moment counts only on an operator that saw the old leader's log grow |
+| Operators, gateway and SDK each of the last release or of this build, in all 8 combinations, with a login and an order during and after steps of 10 hours in each direction (real processes) | All 40 orders were accepted | |
+
+No part of the operator's clock code proved unnecessary. The median, the step filter and the slewing serve absolute expiries, and the
+remaining branches serve earlier rules.

@@ -43,8 +43,9 @@ final class ClockScenarioTest extends ScenarioSupport {
         assertThat(takeCancelReasons()).containsExactly(OrderReason.EXPIRED);
     }
 
-    @Test
-    void suspensionMakesPricesStaleAndStartsOneGracePeriod() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 27_000, 54_000})
+    void suspensionMakesPricesStaleAndStartsOneGracePeriod(long steadyElapsedMs) {
         parameters.indexTimeoutMs = 40_000;
         applyParameters();
         createTrader(A, 1_600);
@@ -53,7 +54,7 @@ final class ClockScenarioTest extends ScenarioSupport {
         assertThat(driver.queryAccount(A).withdrawable()).isEqualTo(convertToCash(600));
 
         driver.setClockOffsets(0, 54_000);
-        driver.shiftSteadyTime(54_000);
+        driver.shiftSteadyTime(steadyElapsedMs);
         driver.executeInputs();
         assertThat(driver.queryAccount(A).withdrawable()).isZero();
         reportPrice(1, 86);

@@ -47,6 +47,21 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {5_000, 12_000, 1L << 42})
+    void pauseThatOnlyTheWallClocksShowLiquidatesNoHedgedAccount(long pauseMs) {
+        driver.setClockOffsets(0, pauseMs);
+        reportPrice(1, 70);
+        driver.advanceTimeWithoutOutage(2_000);
+        reportPrice(2, 70);
+        driver.drainPendingWork();
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+
+        reportPrice(1, 20);
+        driver.drainPendingWork();
+        assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {6_000, 12_000})
     void firstSourceToReturnDoesNotDecideAlone(long outageMs) {
         reportPrice(B, 1, 100);

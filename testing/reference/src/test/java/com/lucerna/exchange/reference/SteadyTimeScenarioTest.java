@@ -71,6 +71,20 @@ final class SteadyTimeScenarioTest extends ClockStepScenarios {
     }
 
     @ParameterizedTest
+    @CsvSource({"749, true, 1@100 1@98 |", "749, false, 1@100 1@98 |", "750, true, 1@98 |", "750, false, 1@98 |"})
+    void loginDuringAStepSavesTheOrdersOnlyWithinTheGracePeriod(long absenceMs, boolean isUndone, String expectedBook) {
+        placeBidAndDisconnect();
+        startStep(HOUR_MS);
+        driver.setTimeMs(driver.getTimeMs() + absenceMs);
+        driver.logInKey(A, true);
+        placeOrder(A, Side.BUY, 1, 98);
+        confirmStep(isUndone ? 0 : HOUR_MS);
+        driver.advanceTimeWithoutOutage(1_000);
+
+        assertThat(describeBook()).isEqualTo(expectedBook);
+    }
+
+    @ParameterizedTest
     @CsvSource({"true, 100@93", "false, 100@94"})
     void liquidationPassesAWithheldOrderAndLeavesItOpen(boolean hasOtherBid, String expectedTrade) {
         createTrader(D, 1000);

@@ -296,6 +296,10 @@ public final class Markets {
             if (MarketRecord.INDEX_TIME_MS.get(market.record) != 0) {
                 MarketRecord.INDEX_TIME_MS.add(market.record, shiftMs);
             }
+            if (MarketRecord.MARK_SOURCE_TIME_MS.get(market.record) != 0) {
+                MarketRecord.MARK_SOURCE_TIME_MS.add(market.record, shiftMs);
+                indexMarkSourceTime(market);
+            }
             for (int i = 0; i < MarketRecord.SOURCE_COUNT.get(market.record); i++) {
                 MarketRecord.SOURCES.get(i).timeMs().add(market.record, shiftMs);
             }

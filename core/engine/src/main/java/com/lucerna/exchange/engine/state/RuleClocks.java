@@ -40,16 +40,23 @@ public final class RuleClocks {
             long latestMs = Math.max(earliestMs, nowMs + (isValid ? latestOffsetMs : 0));
 
             long elapsedMs;
+            long stepMs = 0;
             if (state.getRules().logsSteadyTime()) {
                 boolean isLogged = 0 < loggedSteadyMs && loggedSteadyMs <= MAX_STEADY_TIME_MS;
                 elapsedMs = isLogged ? Math.max(0, loggedSteadyMs - getSteadyMs(global)) : nowMs - state.getNowMs();
                 long excessMs = latestMs - getLatestMs(global) - elapsedMs;
-                GlobalRecord.REQUEST_OFFSET_MS.add(global, excessMs > MAX_SKEW_MS ? excessMs : 0);
+                // A forward step may be a pause that steady time missed, so it counts wherever that destroys nothing.
+                stepMs = excessMs > MAX_SKEW_MS ? excessMs : 0;
+                GlobalRecord.REQUEST_OFFSET_MS.add(global, stepMs);
+                state.markets.shiftPriceTimes(-stepMs);
+                if (GlobalRecord.SERVED_TIME_MS.get(global) != 0) {
+                    GlobalRecord.SERVED_TIME_MS.add(global, -stepMs);
+                }
             } else {
                 elapsedMs = state.unconfirmedStep.advanceBounds(earliestMs, latestMs);
             }
             long steadyMs = getSteadyMs(global) + elapsedMs;
-            OutageGrace.updateGrace(state, steadyMs, elapsedMs);
+            OutageGrace.updateGrace(state, steadyMs, elapsedMs + stepMs);
             long servedMs = state.sessions.hasConnectedSession() ? Math.min(elapsedMs, MAX_SERVED_GAP_MS) : 0;
             GlobalRecord.OUTAGE_MS.add(global, nowMs - state.getNowMs() - servedMs);
             GlobalRecord.EARLIEST_OFFSET_MS.set(global, earliestMs - nowMs);

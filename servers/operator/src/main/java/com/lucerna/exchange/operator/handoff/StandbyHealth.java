@@ -83,9 +83,11 @@ public final class StandbyHealth {
         sourcePosition = position;
     }
 
-    /** Records the cluster time of blue's leader. */
-    void recordSourceTime(long timeMs) {
-        logClock.recordSourceLeader();
+    /** Records the cluster time of blue's leader, and whether its log has grown since its previous status. */
+    void recordSourceTime(long timeMs, boolean hasLogGrown) {
+        if (hasLogGrown) {
+            logClock.recordSourceLeader();
+        }
         sourceClock.recordTime(timeMs, logClock.getMonotonicMs());
     }
 

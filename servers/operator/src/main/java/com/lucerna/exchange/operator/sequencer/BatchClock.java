@@ -51,7 +51,7 @@ final class BatchClock {
     /** Reads the times for the entries after {@code state}. Returns false, and none may be appended, while they are unknown. */
     boolean tryAdvanceTime(ClusterState state) {
         long latestMs = readLatestTimeMs(state);
-        if (!clock.hasCurrentMajority()) {
+        if (!clock.hasCurrentMajority() || (rulesVersion >= RulesVersion.V5 && clock.awaitsTiebreak())) {
             return false;
         }
         // Without a steady time this leader has appended no batch, so it has executed every batch of its log.

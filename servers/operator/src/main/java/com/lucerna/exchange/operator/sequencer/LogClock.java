@@ -25,6 +25,9 @@ public final class LogClock {
     /** Each connected peer has sent its time again this long after a step. */
     private static final long RESAMPLING_MS = TimeUnit.NANOSECONDS.toMillis(ServingStatus.INTERVAL_NS) + 25;
 
+    /** Operators that are started together hear each other within this time. */
+    private static final long TIEBREAK_TIMEOUT_MS = 10_000;
+
     // The speeds of a log that is ahead of the clocks.
     private static final long PERCENT = 100;
     private static final long LARGE_LEAD_SPEED_PERCENT = 50;
@@ -33,6 +36,7 @@ public final class LogClock {
     private final int operatorId;
     private final EpochClock wallClock;
     private final NanoClock monotonicClock;
+    private final long startMonotonicMs;
     private final MedianClock medianClock;
     private final StepFilter ownSteps;
     private final StepFilter medianSteps;
@@ -74,7 +78,8 @@ public final class LogClock {
         medianClock = new MedianClock(operatorCount);
         sampleMonotonicTimesMs = new long[operatorCount];
         Arrays.fill(sampleMonotonicTimesMs, Long.MIN_VALUE);
-        slewMonotonicMs = getMonotonicMs();
+        startMonotonicMs = getMonotonicMs();
+        slewMonotonicMs = startMonotonicMs;
         ownSteps = new StepFilter(wallClock.time(), getMonotonicMs());
         medianSteps = new StepFilter(wallClock.time(), getMonotonicMs());
         medianClock.recordTime(operatorId, wallClock.time(), getMonotonicMs(), 0);
@@ -132,6 +137,11 @@ public final class LogClock {
 
     public boolean hasSteadyTime() {
         return steadyClock.isSet();
+    }
+
+    /** Returns whether one of two disagreeing wall clocks would measure the outage, and a third operator may yet decide. */
+    boolean awaitsTiebreak() {
+        return isMedianDisputed && !hasSteadyTime() && monotonicMs - startMonotonicMs < TIEBREAK_TIMEOUT_MS;
     }
 
     /** Returns the present steady time, or 0 until this operator has led or heard of it. */

@@ -130,6 +130,27 @@ class LogClockTest {
         assertThat(clock.getClusterTimeMs()).isEqualTo(TRUE_TIME_MS + elapsedMs);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MS, -DAY_MS})
+    void leaderReplacesAWrongConfirmedTimeThatWasCopiedAtTheStart(long errorMs) {
+        long wrongTimeMs = TRUE_TIME_MS + errorMs;
+        clock.recordPeerSample(1, /* isLeader= */ false, new LogClock.Sample(wrongTimeMs, wrongTimeMs, 0), 0);
+        clock.recordPeerSample(2, /* isLeader= */ true, new LogClock.Sample(TRUE_TIME_MS, TRUE_TIME_MS, 0), 0);
+
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
+        assertOffsets(0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 999, 900, -999, -1_000})
+    void ownStepOfOneSecondRequiresNewSamplesHoweverItIsRounded(long stepMs) {
+        exchangeTimes(TRUE_TIME_MS);
+        ownErrorMs = stepMs;
+
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.hasCurrentMajority()).isFalse();
+    }
+
     @Test
     void startWithAFastClockDuringTheCorrectionOfASlowPeerKeepsTheTrueTimeAsUpperBound() {
         ownErrorMs = 2_000;

@@ -50,13 +50,17 @@ final class Clocks {
             latestMs = Math.max(latestMs, state.earliestMs);
         }
 
+        long stepMs = 0;
         long elapsedMs = Math.abs(latestMs - Math.clamp(latestMs, state.earliestMs, state.latestMs));
         if (state.hasRules(RulesVersion.V5)) {
             elapsedMs = Arithmetic.isInRange(loggedSteadyMs, 1, 1L << 52)
                     ? Math.max(loggedSteadyMs, state.steadyMs) - state.steadyMs
                     : nowMs - state.nowMs;
             if (latestMs > state.latestMs + elapsedMs + 500) {
-                state.requestOffsetMs += latestMs - state.latestMs - elapsedMs;
+                stepMs = latestMs - state.latestMs - elapsedMs;
+                state.requestOffsetMs += stepMs;
+                outageStartMs -= outageStartMs == 0 ? 0 : stepMs;
+                shiftPriceTimes(-stepMs);
             }
         } else if (state.hasRules(RulesVersion.V4)) {
             boolean isUndone = state.unconfirmedStep.updateStep(earliestMs, latestMs);
@@ -70,7 +74,7 @@ final class Clocks {
         if (state.hasRules(RulesVersion.V3)) {
             boolean hasClients = state.sessions.stream().anyMatch(session -> session.isConnected);
             state.outageMs += nowMs - state.nowMs - (hasClients ? Math.min(elapsedMs, 1_000) : 0);
-            if (state.nowMs > 0 && elapsedMs >= 5_000) {
+            if (state.nowMs > 0 && elapsedMs + stepMs >= 5_000) {
                 state.graceEndTimeMs = steadyMs + 30_000;
             }
         }
@@ -80,7 +84,8 @@ final class Clocks {
         if (outageStartMs != 0 && steadyMs - outageStartMs >= 5_000) {
             state.graceEndTimeMs = steadyMs + 30_000;
         }
-        continuedStartMs = outageStartMs != 0 ? outageStartMs : hasPreviousBatch ? state.steadyMs : steadyMs;
+        continuedStartMs =
+                Math.max(1, outageStartMs != 0 ? outageStartMs : hasPreviousBatch ? state.steadyMs - stepMs : steadyMs);
         outageStartMs = 0;
         hasPreviousBatch = state.hasRules(RulesVersion.V4);
         extendGraceIfGatewaysAreLost(steadyMs);
@@ -147,15 +152,20 @@ final class Clocks {
     void returnToVersion2() {
         long shiftMs = state.nowMs - state.steadyMs;
         state.timerDeadlinesMs.replaceAll((_, deadlineMs) -> deadlineMs + shiftMs);
-        for (Market market : state.markets.values()) {
-            market.indexTimeMs += market.indexTimeMs == 0 ? 0 : shiftMs;
-            market.lastSampleSecond = shiftMs == 0 ? market.lastSampleSecond : 0;
-            market.sources.replaceAll(
-                    (keyId, source) -> new Market.Source(keyId, source.priceTicks(), source.timeMs() + shiftMs));
-        }
+        shiftPriceTimes(shiftMs);
         state.earliestMs = state.nowMs;
         state.latestMs = state.nowMs;
         state.steadyMs = state.nowMs;
         state.graceEndTimeMs = 0;
+    }
+
+    private void shiftPriceTimes(long shiftMs) {
+        for (Market market : state.markets.values()) {
+            market.indexTimeMs += market.indexTimeMs == 0 ? 0 : shiftMs;
+            market.markSourceTimeMs += market.markSourceTimeMs == 0 ? 0 : shiftMs;
+            market.lastSampleSecond = shiftMs == 0 ? market.lastSampleSecond : 0;
+            market.sources.replaceAll(
+                    (keyId, source) -> new Market.Source(keyId, source.priceTicks(), source.timeMs() + shiftMs));
+        }
     }
 }

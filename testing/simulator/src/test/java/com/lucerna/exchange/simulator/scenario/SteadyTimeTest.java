@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +68,57 @@ class SteadyTimeTest {
             upgrade.announce();
             assertThat(upgrade.waitForOutcome()).isTrue();
             upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BLUE_COMMITTED", "GREEN_ACTIVE"})
+    void restartOfTheNewClusterBesideTheOldOneCountsTheOutage(Upgrade.Step step) {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            upgrade.announce();
+            upgrade.runToStep(step);
+            Runnable restart = FaultInjector.combineActions(upgrade.green.getOperators().stream()
+                    .map(OperatorServer::kill)
+                    .toList());
+            simulation.runForMs(6_000);
+            restart.run();
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    @ParameterizedTest(name = "wrongId={0} errorMs={1} isThirdRunning={2}")
+    @CsvSource({"0, 3600000, false", "1, 3600000, false", "0, 3600000, true", "1, 3600000, true", "0, -3600000, false"})
+    void restartWithOneWrongClockWaitsForTheThirdOperator(int wrongId, long errorMs, boolean isThirdRunning) {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            Runnable repairThird =
+                    isThirdRunning ? operators.get(2).pause() : operators.get(2).kill();
+            Runnable restart = FaultInjector.combineActions(
+                    List.of(operators.get(0).kill(), operators.get(1).kill()));
+            operators.get(wrongId).getHost().setClockOffsetMs(errorMs);
+            simulation.runForMs(3_000);
+            restart.run();
+            simulation.runForMs(4_000);
+            repairThird.run();
+            simulation.waitUntilHealthy();
+        });
+    }
+
+    @Test
+    void restartWithASlowClockAndWithoutTheThirdOperatorCountsTheOutage() {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            List<Runnable> restarts =
+                    operators.stream().map(OperatorServer::kill).toList();
+            operators.getFirst().getHost().setClockOffsetMs(-3_600_000);
+            simulation.runForMs(3_000);
+            restarts.subList(0, 2).forEach(Runnable::run);
+            simulation.runForMs(10_500);
+            assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
+            restarts.getLast().run();
         });
     }
 
