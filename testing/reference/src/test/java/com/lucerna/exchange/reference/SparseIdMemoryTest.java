@@ -2,7 +2,11 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.ProductionExecutor;
 import com.lucerna.exchange.reference.driver.TestGenesis;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,11 @@ final class SparseIdMemoryTest {
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
         try (var driver = new ExchangeDriver(executor)) {
             driver.createTrader(accountId, 1);
+            driver.administerExchange(new MarketParameters(1).encodeCommand());
+            driver.logInKey(accountId, Limits.FIRST_WEB_SLOT, false);
+            var rejectedOrder = new OrderRequest(1, Side.SELL, 1, 1);
+            rejectedOrder.clientOrderId = "id";
+            driver.sendCommand(accountId, rejectedOrder.encodeCommand());
             int rangeCount = 0;
             for (int count; (count = executor.getEngine().maintainMemory()) > 0; ) {
                 rangeCount += count;

@@ -11,7 +11,7 @@ public final class Region implements AutoCloseable {
     private static final long PAGE_BYTES = 4096;
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final long SMALL_PAGE_PREFIX_BYTES = 256 << 10;
-    private static final long MIN_HEADROOM_BYTES = 64 << 10;
+    private static final long MIN_HEADROOM_BYTES = 32 << 10;
     private static final long MAX_HEADROOM_BYTES = 32 << 20;
     /** A table that is addressed by id can have holes, which are populated only this close to its end. */
     private static final long MAX_BACKLOG_BYTES = 256 << 20;

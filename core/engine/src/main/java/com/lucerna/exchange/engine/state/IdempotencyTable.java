@@ -76,7 +76,7 @@ public final class IdempotencyTable {
     /** The limits of known orders bound an account's other entries. */
     public boolean hasRoomForRejection(int accountId, boolean hasMemoryPressure) {
         return (!hasMemoryPressure && totalRejectionCount < EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT)
-                || UnsafeApi.getInt(claimRejectionCount(accountId)) < EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT;
+                || UnsafeApi.getInt(getRejectionCountAddress(accountId)) < EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT;
     }
 
     public void addResult(int accountId, long requestHash, long orderId, ResultCode code) {
@@ -141,14 +141,14 @@ public final class IdempotencyTable {
 
     private void addRejectionCount(long entry, int change) {
         if (IdempotencyRecord.ORDER_ID.get(entry) == NO_ORDER_ID) {
-            long address = claimRejectionCount(IdempotencyRecord.ACCOUNT_ID.get(entry));
+            long address = getRejectionCountAddress(IdempotencyRecord.ACCOUNT_ID.get(entry));
             UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);
             totalRejectionCount += change;
         }
     }
 
-    private long claimRejectionCount(int accountId) {
-        rejectionCounts.ensureUsed((accountId + 1L) * Integer.BYTES);
+    private long getRejectionCountAddress(int accountId) {
+        // The region is never declared used, so that a high id populates no pages of other ids.
         return rejectionCounts.getAddress() + (long) accountId * Integer.BYTES;
     }
 

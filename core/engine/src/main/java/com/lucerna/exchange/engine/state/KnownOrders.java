@@ -379,7 +379,7 @@ public final class KnownOrders {
 
     private void addWebCount(long order, WebCount kind, int change) {
         long offset = getCountOffset(OrderRecord.ACCOUNT_ID.get(order), kind);
-        webOrderCounts.ensureUsed(offset + Integer.BYTES);
+
         long address = webOrderCounts.getAddress() + offset;
         UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);
     }
