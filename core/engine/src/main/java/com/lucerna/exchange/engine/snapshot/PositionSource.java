@@ -7,7 +7,7 @@ import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import org.agrona.UnsafeApi;
 
-/** Lists the positions by account and market. The row of an account's market 0 also carries the account's extension. */
+/** Lists the positions by account and market. The row of an account's market 0 also carries its gain offset. */
 final class PositionSource implements RecordSource {
     private static final int RECORD_BYTES = PositionRecord.LAYOUT.getRecordBytes();
 
@@ -34,8 +34,7 @@ final class PositionSource implements RecordSource {
                 positionTable.indexLimit(),
                 scratch,
                 extensionTable.recordBytes(),
-                record ->
-                        hasEncodedState(record) ? AccountExtensionRecord.ACCOUNT_ID.get(record) : RecordSorter.NO_KEY);
+                record -> hasGainOffset(record) ? AccountExtensionRecord.ACCOUNT_ID.get(record) : RecordSorter.NO_KEY);
         hasPosition = positions.readNextRecord(position);
         hasExtension = extensions.readNextRecord(extension);
     }
@@ -72,7 +71,7 @@ final class PositionSource implements RecordSource {
         return true;
     }
 
-    private static boolean hasEncodedState(long extension) {
+    private static boolean hasGainOffset(long extension) {
         return AccountExtensionRecord.HOLD_NUMBER.get(extension) != 0;
     }
 }

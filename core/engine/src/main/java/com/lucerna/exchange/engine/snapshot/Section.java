@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.snapshot;
 
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -28,6 +29,7 @@ enum Section {
     CLOSED_ORDER(9, OrderRecord.LAYOUT, OrderRecord.CLOSED_CODEC),
     ORDER_CONDITION(10, ConditionRecord.LAYOUT, ConditionRecord.CODEC),
     IDEMPOTENCY(12, IdempotencyRecord.LAYOUT, IdempotencyRecord.CODEC),
+    ACCOUNT_EXTENSION(13, AccountExtensionRecord.LAYOUT, AccountExtensionRecord.CODEC),
     /** One chunk without records, which shows that none is missing at the end. */
     END(11, new Layout("end", 32), new RecordCodec(List.of()));
 

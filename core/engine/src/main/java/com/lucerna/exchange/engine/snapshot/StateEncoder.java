@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.memory.FrozenTable;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -169,6 +170,14 @@ public final class StateEncoder implements FrozenState {
                                 ConditionRecord.hasEncodedState(condition), ConditionRecord.ORDER_ID.get(condition)));
             case IDEMPOTENCY ->
                 new LinkedRecordSource(idempotency, IdempotencyRecord.NEXT).startList(oldestEntryIndex, entryCount);
+            case ACCOUNT_EXTENSION ->
+                new SortedRecordSource(
+                        accountExtensions,
+                        scratch,
+                        accountExtensions.recordBytes(),
+                        record -> selectKey(
+                                AccountExtensionRecord.hasEncodedState(record),
+                                AccountExtensionRecord.ACCOUNT_ID.get(record)));
             case END -> _ -> false;
         };
     }

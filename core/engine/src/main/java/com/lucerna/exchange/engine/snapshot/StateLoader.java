@@ -4,6 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.EngineRestorer;
 import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -93,6 +94,7 @@ public final class StateLoader implements AutoCloseable {
             case CLOSED_ORDER -> orderLoader.loadClosedOrder();
             case ORDER_CONDITION -> orderLoader.loadCondition(buffer.decodeRecord());
             case IDEMPOTENCY -> loadIdempotencyEntry();
+            case ACCOUNT_EXTENSION -> loadAccountExtension(buffer.decodeRecord());
             case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
         }
     }
@@ -123,6 +125,12 @@ public final class StateLoader implements AutoCloseable {
                 AccountRecord.WITHDRAWN_TOTAL.get(source) == 0 || state.accounts.tryAddWithdrawingAccount(),
                 "accountId",
                 accountId);
+    }
+
+    private void loadAccountExtension(long source) {
+        int accountId = AccountExtensionRecord.ACCOUNT_ID.get(source);
+        buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
+        AccountExtensionRecord.CODEC.copyFields(source, state.accounts.claimExtension(accountId));
     }
 
     private void loadPosition(long source) {

@@ -2,6 +2,8 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
 
 /** The fields that few accounts need. The record is created on first use, and is never freed. */
 public final class AccountExtensionRecord {
@@ -12,6 +14,16 @@ public final class AccountExtensionRecord {
     public static final Field.Int64 HOLD_NUMBER = LAYOUT.addInt64("holdNumber");
     /** What the account's fills and payments add to the drift of its present positions. */
     public static final Field.Int64 GAIN_OFFSET = LAYOUT.addInt64("gainOffset");
+    /** The unpaid deficit that has been charged to markets. */
+    public static final Field.Int64 INSURANCE_CLAIM = LAYOUT.addInt64("insuranceClaim");
+
+    /** The state format has the gain offset among the positions. */
+    public static final RecordCodec CODEC = new RecordCodec(List.of(ACCOUNT_ID, INSURANCE_CLAIM));
 
     private AccountExtensionRecord() {}
+
+    /** It is false before rules version 5. */
+    public static boolean hasEncodedState(long extension) {
+        return INSURANCE_CLAIM.get(extension) != 0;
+    }
 }

@@ -38,8 +38,6 @@ public final class AccountRecord {
 
     public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
     public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");
-    /** The unpaid deficit that has been charged to markets. */
-    public static final Field.Int64 INSURANCE_CLAIM = LAYOUT.addInt64("insuranceClaim");
 
     public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
     public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
@@ -63,9 +61,8 @@ public final class AccountRecord {
                     MAX_OPEN_ORDERS,
                     REQUESTS_PER_SECOND,
                     IS_LIQUIDATING,
-                    IS_IDLE,
-                    INSURANCE_CLAIM))
-            .introduceFields(RulesVersion.V5, IS_IDLE, INSURANCE_CLAIM);
+                    IS_IDLE))
+            .introduceFields(RulesVersion.V5, IS_IDLE);
 
     private AccountRecord() {}
 

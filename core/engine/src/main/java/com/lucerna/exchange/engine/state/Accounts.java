@@ -109,6 +109,10 @@ public final class Accounts {
         return getExtension(accountId);
     }
 
+    public long getInsuranceClaim(long account) {
+        return AccountExtensionRecord.INSURANCE_CLAIM.get(getExtension(AccountRecord.ACCOUNT_ID.get(account)));
+    }
+
     public int getAccountCount() {
         return accountCount;
     }
@@ -131,13 +135,6 @@ public final class Accounts {
             activeIds.removeId(AccountRecord.ACCOUNT_ID.get(account));
         } else {
             activeIds.addId(AccountRecord.ACCOUNT_ID.get(account));
-        }
-    }
-
-    /** For a return to rules version 4, which scans every account. */
-    void activateAllAccounts() {
-        for (int accountId = 0; accountId != IdSet.NO_ID; accountId = ids.findIdFrom(accountId + 1)) {
-            activateAccount(getAccount(accountId));
         }
     }
 
@@ -242,12 +239,12 @@ public final class Accounts {
         PositionDirectories.setNonzero(account, marketId, hasPosition);
     }
 
-    void clearLaterFields(int rulesVersion) {
+    /** Prepares a return to rules version 4, which scans every account and has no insurance claims. */
+    void clearLaterFields() {
         for (int accountId = 0; accountId != IdSet.NO_ID; accountId = ids.findIdFrom(accountId + 1)) {
-            long account = getAccount(accountId);
-            if (AccountRecord.INSURANCE_CLAIM.get(account) != 0) {
-                table.prepareWrite(account);
-                AccountRecord.CODEC.clearLaterFields(account, rulesVersion);
+            activateAccount(getAccount(accountId));
+            if (getInsuranceClaim(getAccount(accountId)) != 0) {
+                AccountExtensionRecord.INSURANCE_CLAIM.set(claimExtension(accountId), 0);
             }
         }
     }

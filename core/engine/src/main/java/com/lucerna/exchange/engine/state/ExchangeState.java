@@ -110,10 +110,9 @@ public final class ExchangeState {
             }
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
-            accounts.clearLaterFields(rulesVersion);
             sessions.results.clearLaterFields(new Rules(rulesVersion));
             if (rulesVersion < RulesVersion.V5) {
-                accounts.activateAllAccounts();
+                accounts.clearLaterFields();
             }
             if (rulesVersion < RulesVersion.V3) {
                 // The phases of a haircut become a ranking without requested queues, which leads to a new scan.

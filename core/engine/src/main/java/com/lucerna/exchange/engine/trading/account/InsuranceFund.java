@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.account;
 
+import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -81,8 +82,7 @@ public final class InsuranceFund {
         if ((deficit <= 0 && claimTotal == 0) || !state.getRules().capsInsuranceByMarket()) {
             return;
         }
-        long change =
-                Math.min(Math.max(0, deficit) - AccountRecord.INSURANCE_CLAIM.get(account), MAX_TOTAL - claimTotal);
+        long change = Math.min(Math.max(0, deficit) - accounts.getInsuranceClaim(account), MAX_TOTAL - claimTotal);
         if (change == 0) {
             return;
         }
@@ -102,7 +102,7 @@ public final class InsuranceFund {
         if (maxAmount <= 0) {
             return 0;
         }
-        long payment = Math.min(maxAmount, Math.min(getReserve(), AccountRecord.INSURANCE_CLAIM.get(account)));
+        long payment = Math.min(maxAmount, Math.min(getReserve(), accounts.getInsuranceClaim(account)));
         addToClaim(account, -payment);
         addToReserve(-payment);
         return payment;
@@ -196,8 +196,8 @@ public final class InsuranceFund {
     }
 
     private void addToClaim(long account, long amount) {
-        accounts.table.prepareWrite(account);
-        AccountRecord.INSURANCE_CLAIM.add(account, amount);
+        AccountExtensionRecord.INSURANCE_CLAIM.add(
+                accounts.claimExtension(AccountRecord.ACCOUNT_ID.get(account)), amount);
         GlobalRecord.INSURANCE_CLAIM_TOTAL.add(global, amount);
     }
 

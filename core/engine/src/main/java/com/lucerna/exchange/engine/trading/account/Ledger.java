@@ -153,7 +153,7 @@ public final class Ledger {
         AccountRecord.DEPOSITED_TOTAL.add(account, amount);
         GlobalRecord.DEPOSITED_TOTAL.add(state.global, amount);
         events.emitBalanceEvent(account, 0, BalanceReason.DEPOSIT, amount);
-        fund.setClaim(account, AccountRecord.INSURANCE_CLAIM.get(account) - amount);
+        fund.setClaim(account, accounts.getInsuranceClaim(account) - amount);
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0 || hold.isActive()) {
             state.requestRiskScan();
         }
