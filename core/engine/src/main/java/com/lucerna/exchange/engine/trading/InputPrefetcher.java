@@ -226,7 +226,7 @@ final class InputPrefetcher {
         StoredResults results = sessions.results;
         for (long entry = frames; entry < framesEnd; entry += ENTRY_BYTES) {
             long session = SESSION.get(entry);
-            AccountRecord.prefetchBothLines(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
+            Prefetcher.touchRecord(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
             results.prefetchLines(
                     session, WireFields.getConfirmedSequence(MESSAGE.get(entry)), COMMAND_COUNT.get(entry));
         }
@@ -240,6 +240,7 @@ final class InputPrefetcher {
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
             long account = accounts.getAccount(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)));
             TARGET.set(entry, account);
+            AccountRecord.prefetchBothLines(account);
             PositionDirectories.prefetchSlot(account, getMarketId(MESSAGE.get(entry)));
             markets.prefetchLevelTail(LEVEL_ID.get(entry));
         }
@@ -304,6 +305,7 @@ final class InputPrefetcher {
         for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
             long order = TARGET.get(entry);
             prefetchBookRemoval(order);
+            AccountRecord.prefetchBothLines(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)));
             int priceTicks = (int) WireFields.AMEND_PRICE_TICKS.get(MESSAGE.get(entry));
             prefetchRestLevel(
                     entry,
