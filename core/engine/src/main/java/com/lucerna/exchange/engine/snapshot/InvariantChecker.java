@@ -6,7 +6,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -25,9 +25,9 @@ import com.lucerna.exchange.protocol.Limits;
  */
 public final class InvariantChecker {
     private final ExchangeState state;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final StateAuditor auditor = new StateAuditor();
-    private final int[] positionIndexes = Accounts.createPositionList();
+    private final int[] positionIndexes = AccountState.createPositionList();
     private long positionRecordCount;
     private long openOrderCount;
     private long restingOrderCount;
@@ -121,7 +121,7 @@ public final class InvariantChecker {
                 checkEqual(
                         "nonzeroMarketId",
                         accountId,
-                        Accounts.findNextPositionMarketId(account, marketId - 1),
+                        AccountState.findNextPositionMarketId(account, marketId - 1),
                         marketId);
                 nonzeroCount++;
             }

@@ -3,7 +3,7 @@ package com.lucerna.exchange.engine.snapshot;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.snapshot.OrderPartitions.Partition;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionDirectories;
@@ -18,7 +18,7 @@ final class OrderLinker {
 
     private final ExchangeState state;
     private final Table orders;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final Partition partition;
     private final long[] sparePositions;
     private int spareCount;
@@ -64,7 +64,7 @@ final class OrderLinker {
         }
 
         if (OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
-            synchronized (state.knownOrders.conditions) {
+            synchronized (state.knownOrders.extensions) {
                 state.openOrders.addToPosition(order);
             }
         } else {

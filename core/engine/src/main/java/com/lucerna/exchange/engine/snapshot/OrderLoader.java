@@ -7,11 +7,11 @@ import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.snapshot.OrderPartitions.ChunkRuns;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,23 +105,23 @@ final class OrderLoader implements AutoCloseable {
                 && !OrderRecord.isOpen(order)
                 && OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID);
         buffer.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
-        OrderSource.unpackCondition(state.knownOrders, order);
+        OrderSource.unpackExtension(state.knownOrders, order);
         state.knownOrders.indexOrder(order);
         state.knownOrders.appendClosedOrder(order);
     }
 
-    void loadCondition(long source) {
-        long orderId = ConditionRecord.ORDER_ID.get(source);
+    void loadExtension(long source) {
+        long orderId = OrderExtensionRecord.ORDER_ID.get(source);
         long order = state.knownOrders.orderById.findRecord(orderId);
-        // A resting reduce-only order has an empty condition already.
+        // A resting reduce-only order has an empty extension already.
         boolean isValid = order != NO_RECORD
-                && ConditionRecord.hasEncodedState(source)
-                && !ConditionRecord.hasEncodedState(state.knownOrders.getCondition(order));
+                && OrderExtensionRecord.hasEncodedState(source)
+                && !OrderExtensionRecord.hasEncodedState(state.knownOrders.getExtension(order));
         buffer.checkField(isValid, "orderId", orderId);
-        ConditionRecord.CODEC.copyFields(source, state.knownOrders.claimCondition(order));
+        OrderExtensionRecord.CODEC.copyFields(source, state.knownOrders.claimExtension(order));
         if (OrderRecord.isOpen(order)) {
-            OrderSource.unpackCondition(state.knownOrders, order);
-            state.openOrders.indexCondition(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
+            OrderSource.unpackExtension(state.knownOrders, order);
+            state.openOrders.indexExtension(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         }
     }
 
@@ -186,7 +186,7 @@ final class OrderLoader implements AutoCloseable {
 
     private void decodeOrder(ChunkBuffer source, long order) {
         source.decodeRecord(order);
-        boolean isValid = Accounts.isValidId(OrderRecord.ACCOUNT_ID.get(order))
+        boolean isValid = AccountState.isValidId(OrderRecord.ACCOUNT_ID.get(order))
                 && state.markets.findMarket(OrderRecord.MARKET_ID.get(order)) != null
                 && OrderRecord.PRICE_TICKS.get(order) >= 0
                 && OrderRecord.PRIORITY.get(order) >= 0;

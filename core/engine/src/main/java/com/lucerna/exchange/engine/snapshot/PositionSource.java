@@ -3,7 +3,7 @@ package com.lucerna.exchange.engine.snapshot;
 import com.lucerna.exchange.engine.memory.FrozenTable;
 import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import org.agrona.UnsafeApi;
 
@@ -40,7 +40,7 @@ final class PositionSource implements RecordSource {
     }
 
     /** Moves the extension's fields out of a decoded row of market 0. */
-    static void unpackExtension(Accounts accounts, long row) {
+    static void unpackExtension(AccountState accounts, long row) {
         if (PositionRecord.RANKING_NUMBER.get(row) != 0) {
             long extension = accounts.claimExtension(PositionRecord.ACCOUNT_ID.get(row));
             AccountExtensionRecord.HOLD_NUMBER.set(extension, PositionRecord.RANKING_NUMBER.get(row));

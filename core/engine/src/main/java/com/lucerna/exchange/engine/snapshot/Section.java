@@ -4,11 +4,11 @@ import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
@@ -27,7 +27,7 @@ enum Section {
     RESULT(7, ResultRecord.LAYOUT, ResultRecord.CODEC),
     OPEN_ORDER(8, OrderRecord.LAYOUT, OrderRecord.OPEN_CODEC),
     CLOSED_ORDER(9, OrderRecord.LAYOUT, OrderRecord.CLOSED_CODEC),
-    ORDER_CONDITION(10, ConditionRecord.LAYOUT, ConditionRecord.CODEC),
+    ORDER_CONDITION(10, OrderExtensionRecord.LAYOUT, OrderExtensionRecord.CODEC),
     IDEMPOTENCY(12, IdempotencyRecord.LAYOUT, IdempotencyRecord.CODEC),
     ACCOUNT_EXTENSION(13, AccountExtensionRecord.LAYOUT, AccountExtensionRecord.CODEC),
     /** One chunk without records, which shows that none is missing at the end. */

@@ -8,12 +8,12 @@ import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable sessions;
     private final FrozenTable results;
     private final FrozenTable orders;
-    private final FrozenTable conditions;
+    private final FrozenTable extensions;
     private final IdSet accountIds;
     private final IdSet keyIds;
     private final List<KnownOrders.ClosedList> closedLists;
@@ -67,7 +67,7 @@ public final class StateEncoder implements FrozenState {
         sessions = state.sessions.table.freezeTable(viewPosition);
         results = state.sessions.results.blocks.freezeTable(viewPosition);
         orders = state.knownOrders.table.freezeTable(viewPosition);
-        conditions = state.knownOrders.conditions.freezeTable(viewPosition);
+        extensions = state.knownOrders.extensions.freezeTable(viewPosition);
         accountIds = state.accounts.ids;
         keyIds = state.sessions.keyIds;
         idempotency = state.idempotency.table.freezeTable(viewPosition);
@@ -158,16 +158,17 @@ public final class StateEncoder implements FrozenState {
                                 scratch,
                                 ID_PREFIX_BYTES,
                                 order -> selectKey(OrderRecord.isOpen(order), OrderRecord.ORDER_ID.get(order))),
-                        conditions,
+                        extensions,
                         scratch);
-            case CLOSED_ORDER -> new OrderSource(openClosedOrders(), conditions, scratch);
+            case CLOSED_ORDER -> new OrderSource(openClosedOrders(), extensions, scratch);
             case ORDER_CONDITION ->
                 new SortedRecordSource(
-                        conditions,
+                        extensions,
                         scratch,
-                        conditions.recordBytes(),
-                        condition -> selectKey(
-                                ConditionRecord.hasEncodedState(condition), ConditionRecord.ORDER_ID.get(condition)));
+                        extensions.recordBytes(),
+                        extension -> selectKey(
+                                OrderExtensionRecord.hasEncodedState(extension),
+                                OrderExtensionRecord.ORDER_ID.get(extension)));
             case IDEMPOTENCY ->
                 new LinkedRecordSource(idempotency, IdempotencyRecord.NEXT).startList(oldestEntryIndex, entryCount);
             case ACCOUNT_EXTENSION ->

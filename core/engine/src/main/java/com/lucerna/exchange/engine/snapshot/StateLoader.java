@@ -6,7 +6,7 @@ import com.lucerna.exchange.engine.EngineRestorer;
 import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -92,7 +92,7 @@ public final class StateLoader implements AutoCloseable {
             case SESSION -> loadSession(buffer.decodeRecord());
             case RESULT -> loadResult(buffer.decodeRecord());
             case CLOSED_ORDER -> orderLoader.loadClosedOrder();
-            case ORDER_CONDITION -> orderLoader.loadCondition(buffer.decodeRecord());
+            case ORDER_CONDITION -> orderLoader.loadExtension(buffer.decodeRecord());
             case IDEMPOTENCY -> loadIdempotencyEntry();
             case ACCOUNT_EXTENSION -> loadAccountExtension(buffer.decodeRecord());
             case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
@@ -117,7 +117,9 @@ public final class StateLoader implements AutoCloseable {
     private void loadAccount(long source) {
         int accountId = AccountRecord.ACCOUNT_ID.get(source);
         buffer.checkField(
-                Accounts.isValidId(accountId) && accountId > state.accounts.getMaxAccountId(), "accountId", accountId);
+                AccountState.isValidId(accountId) && accountId > state.accounts.getMaxAccountId(),
+                "accountId",
+                accountId);
         long account = state.accounts.claimAccount(accountId);
         AccountRecord.CODEC.copyFields(source, account);
         state.accounts.setIdle(account, AccountRecord.IS_IDLE.get(source) != 0);
@@ -157,7 +159,7 @@ public final class StateLoader implements AutoCloseable {
             }
         }
         if (market != null && PositionRecord.LOTS.get(position) != 0) {
-            Accounts.setHasPosition(state.accounts.getAccount(accountId), marketId, true);
+            AccountState.setHasPosition(state.accounts.getAccount(accountId), marketId, true);
             if (PositionRecord.RANKING_NUMBER.get(position) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
                 market.enqueuePosition(position, state.accounts.positions.getIndex(position));
             }

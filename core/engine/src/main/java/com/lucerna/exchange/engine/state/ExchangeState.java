@@ -26,7 +26,8 @@ public final class ExchangeState {
 
     private final Table treeNodes = SortedIndex.createNodeTable(store, MAX_TREE_NODE_COUNT);
 
-    public final Accounts accounts = new Accounts(store, () -> getRules().skipsIdleAccounts());
+    public final AccountState accounts =
+            new AccountState(store, () -> getRules().skipsIdleAccounts());
     public final KnownOrders knownOrders =
             new KnownOrders(store, global, () -> getRules().limitsKnownOrders());
     public final IdempotencyTable idempotency = new IdempotencyTable(store, global);

@@ -43,7 +43,7 @@ public final class KnownOrders {
     }
 
     public final Table table;
-    public final Table conditions;
+    public final Table extensions;
     public final SequentialIdIndex orderById;
 
     private final HashIndex orderByClientId;
@@ -65,7 +65,7 @@ public final class KnownOrders {
         this.global = global;
         this.limitsKnownOrders = limitsKnownOrders;
         table = new Table(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
-        conditions = new Table(store, ConditionRecord.LAYOUT, MAX_RECORD_COUNT);
+        extensions = new Table(store, OrderExtensionRecord.LAYOUT, MAX_RECORD_COUNT);
         orderById =
                 new SequentialIdIndex(store, table, OrderRecord.ORDER_ID, OrderRecord.ID_CHAIN_NEXT, MAX_RECORD_COUNT);
         orderByClientId = new HashIndex(store, "client order id index", MAX_RECORD_COUNT);
@@ -96,7 +96,7 @@ public final class KnownOrders {
         for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
             long order = table.getRecord(HashIndex.getValue(slot));
             if (OrderRecord.isRejection(order)
-                    && ConditionRecord.TERMS_HASH.get(getCondition(order)) == termsHash
+                    && OrderExtensionRecord.TERMS_HASH.get(getExtension(order)) == termsHash
                     && hasClientId(order, accountId, id)) {
                 return ResultCode.get((short) OrderRecord.CLOSE_CAUSE.get(order));
             }
@@ -124,7 +124,7 @@ public final class KnownOrders {
         OrderRecord.MARKET_ID.set(order, marketId);
         OrderRecord.ACCOUNT_ID.set(order, accountId);
         ClientOrderIds.copyId(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
-        ConditionRecord.TERMS_HASH.set(claimCondition(order), termsHash);
+        OrderExtensionRecord.TERMS_HASH.set(claimExtension(order), termsHash);
         OrderRecord.CLOSE_CAUSE.set(order, code.value());
         indexOrder(order);
         retainClosedOrder(order);
@@ -140,19 +140,19 @@ public final class KnownOrders {
         return orderByClientId.getHomeSlot(ClientOrderIds.computeHash(hashSeed, accountId, id));
     }
 
-    /** Returns the order's condition to read, which is the all-zero record if it has none. */
-    public long getCondition(long order) {
-        return conditions.getRecord(OrderRecord.CONDITION.get(order));
+    /** Returns the order's extension to read, which is the all-zero record if it has none. */
+    public long getExtension(long order) {
+        return extensions.getRecord(OrderRecord.EXTENSION.get(order));
     }
 
-    /** Returns the order's condition, and creates it if needed. A new one is writable. */
-    public long claimCondition(long order) {
-        if (OrderRecord.CONDITION.get(order) == NO_INDEX) {
-            long condition = conditions.allocateRecord();
-            ConditionRecord.ORDER_ID.set(condition, OrderRecord.ORDER_ID.get(order));
-            OrderRecord.CONDITION.set(order, conditions.getIndex(condition));
+    /** Returns the order's extension, and creates it if needed. A new one is writable. */
+    public long claimExtension(long order) {
+        if (OrderRecord.EXTENSION.get(order) == NO_INDEX) {
+            long extension = extensions.allocateRecord();
+            OrderExtensionRecord.ORDER_ID.set(extension, OrderRecord.ORDER_ID.get(order));
+            OrderRecord.EXTENSION.set(order, extensions.getIndex(extension));
         }
-        return getCondition(order);
+        return getExtension(order);
     }
 
     public void indexOrder(long order) {
@@ -280,15 +280,15 @@ public final class KnownOrders {
 
     /** Prepares a return to rules version 3, which defers no trigger. */
     void clearDeferralDeadlines() {
-        for (int index = 1; index < conditions.getIndexLimit(); index++) {
-            setDeferralDeadline(conditions.getRecord(index), 0);
+        for (int index = 1; index < extensions.getIndexLimit(); index++) {
+            setDeferralDeadline(extensions.getRecord(index), 0);
         }
     }
 
-    public void setDeferralDeadline(long condition, long deadlineMs) {
-        if (ConditionRecord.DEFERRAL_DEADLINE_MS.get(condition) != deadlineMs) {
-            conditions.prepareWrite(condition);
-            ConditionRecord.DEFERRAL_DEADLINE_MS.set(condition, deadlineMs);
+    public void setDeferralDeadline(long extension, long deadlineMs) {
+        if (OrderExtensionRecord.DEFERRAL_DEADLINE_MS.get(extension) != deadlineMs) {
+            extensions.prepareWrite(extension);
+            OrderExtensionRecord.DEFERRAL_DEADLINE_MS.set(extension, deadlineMs);
         }
     }
 
@@ -302,13 +302,13 @@ public final class KnownOrders {
                 OrderRecord.ATTRIBUTES.set(order, OrderRecord.ATTRIBUTES.get(order) & ~OrderRecord.FROM_WEB_API);
             }
         }
-        for (int index = 1; index < conditions.getIndexLimit(); index++) {
-            long condition = conditions.getRecord(index);
-            if (ConditionRecord.REQUESTED_LOTS.get(condition) != 0
-                    || ConditionRecord.UPDATE_TIME_MS.get(condition) != 0) {
-                conditions.prepareWrite(condition);
-                ConditionRecord.REQUESTED_LOTS.set(condition, 0);
-                ConditionRecord.UPDATE_TIME_MS.set(condition, 0);
+        for (int index = 1; index < extensions.getIndexLimit(); index++) {
+            long extension = extensions.getRecord(index);
+            if (OrderExtensionRecord.REQUESTED_LOTS.get(extension) != 0
+                    || OrderExtensionRecord.UPDATE_TIME_MS.get(extension) != 0) {
+                extensions.prepareWrite(extension);
+                OrderExtensionRecord.REQUESTED_LOTS.set(extension, 0);
+                OrderExtensionRecord.UPDATE_TIME_MS.set(extension, 0);
             }
         }
         while (closedWebOrders.getOrderCount() > 0) {
@@ -326,15 +326,15 @@ public final class KnownOrders {
 
     /** Frees an order that is in no index. */
     void freeOrder(long order) {
-        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
-            conditions.freeRecord(getCondition(order));
+        if (OrderRecord.EXTENSION.get(order) != NO_INDEX) {
+            extensions.freeRecord(getExtension(order));
         }
         table.freeRecord(order);
     }
 
     long getLiveBytes() {
         return table.getLiveBytes()
-                + conditions.getLiveBytes()
+                + extensions.getLiveBytes()
                 + orderById.getLiveBytes()
                 + orderByClientId.getLiveBytes();
     }
@@ -388,7 +388,7 @@ public final class KnownOrders {
     private int computeClientIdHash(long order) {
         return ClientOrderIds.computeHash(
                 OrderRecord.isRejection(order)
-                        ? HashIndex.mixKey(hashSeed, ConditionRecord.TERMS_HASH.get(getCondition(order)))
+                        ? HashIndex.mixKey(hashSeed, OrderExtensionRecord.TERMS_HASH.get(getExtension(order)))
                         : hashSeed,
                 OrderRecord.ACCOUNT_ID.get(order),
                 OrderRecord.CLIENT_ORDER_ID.getAddress(order));

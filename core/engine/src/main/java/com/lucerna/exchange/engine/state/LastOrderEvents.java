@@ -6,7 +6,7 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
  * When each known order last changed, and why a closed one closed. Nothing is stored before rules version 3.
  *
  * <p>The order record has room only for {@code updateAge}: 1 plus the milliseconds since the creation, or 0 if the order
- * has not changed. A later time goes into the order's condition record.
+ * has not changed. A later time goes into the order's extension record.
  */
 public final class LastOrderEvents {
     private static final int AGE_OVERFLOW = 0xFFFF;
@@ -43,9 +43,9 @@ public final class LastOrderEvents {
         orders.table.prepareWrite(order);
         OrderRecord.UPDATE_AGE.set(order, age);
         if (age == AGE_OVERFLOW) {
-            long condition = orders.claimCondition(order);
-            orders.conditions.prepareWrite(condition);
-            ConditionRecord.UPDATE_TIME_MS.set(condition, nowMs);
+            long extension = orders.claimExtension(order);
+            orders.extensions.prepareWrite(extension);
+            OrderExtensionRecord.UPDATE_TIME_MS.set(extension, nowMs);
         }
     }
 
@@ -63,7 +63,7 @@ public final class LastOrderEvents {
             return isTracked ? OrderRecord.CREATE_TIME_MS.get(order) : 0;
         }
         return age == AGE_OVERFLOW
-                ? ConditionRecord.UPDATE_TIME_MS.get(orders.getCondition(order))
+                ? OrderExtensionRecord.UPDATE_TIME_MS.get(orders.getExtension(order))
                 : OrderRecord.CREATE_TIME_MS.get(order) + age - 1;
     }
 
@@ -77,7 +77,7 @@ public final class LastOrderEvents {
     public boolean hasTriggered(long order) {
         return switch (OrderRecord.getStatus(order)) {
             case OrderRecord.STATUS_NONE, OrderRecord.STATUS_UNTRIGGERED -> false;
-            case OrderRecord.STATUS_OPEN -> ConditionRecord.TRIGGER_KIND.get(orders.getCondition(order)) != 0;
+            case OrderRecord.STATUS_OPEN -> OrderExtensionRecord.TRIGGER_KIND.get(orders.getExtension(order)) != 0;
             default -> (OrderRecord.CLOSE_CAUSE.get(order) & HAS_TRIGGERED) != 0;
         };
     }

@@ -23,7 +23,7 @@ public final class OpenOrders {
     private final long ordersAddress;
     private final long positionsAddress;
     private final long accountsAddress;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final Markets markets;
     private final SortedIndex orderByExpiry;
     /** The key is (account id, 2 * market id + side), and the value the position. */
@@ -38,7 +38,7 @@ public final class OpenOrders {
             Store store,
             KnownOrders knownOrders,
             LastOrderEvents lastEvents,
-            Accounts accounts,
+            AccountState accounts,
             Markets markets,
             Table treeNodes,
             long global) {
@@ -63,7 +63,7 @@ public final class OpenOrders {
     }
 
     public long getAccount(long order) {
-        return Accounts.getAccount(accountsAddress, OrderRecord.ACCOUNT_ID.get(order));
+        return AccountState.getAccount(accountsAddress, OrderRecord.ACCOUNT_ID.get(order));
     }
 
     /** Returns the first open order of a position's side with an id above {@code orderId}, or no record. */
@@ -172,13 +172,13 @@ public final class OpenOrders {
         return positionIndex == 0 ? -1 : PositionRecord.ACCOUNT_ID.get(accounts.getPositionAt(positionIndex));
     }
 
-    /** Opens a writable order that has the highest id of its position. Its condition, if any, must be set. */
+    /** Opens a writable order that has the highest id of its position. Its extension, if any, must be set. */
     public void openOrder(long order, Market market, int status) {
         OrderRecord.setStatus(order, status);
         indexOrder(order, market);
         linkOrder(order, market);
-        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
-            indexCondition(order, market);
+        if (OrderRecord.EXTENSION.get(order) != NO_INDEX) {
+            indexExtension(order, market);
         }
     }
 
@@ -197,8 +197,8 @@ public final class OpenOrders {
         market.shard.openOrderCount++;
     }
 
-    /** The part of {@link #openOrder} that concerns the condition. */
-    public void indexCondition(long order, Market market) {
+    /** The part of {@link #openOrder} that concerns the extension. */
+    public void indexExtension(long order, Market market) {
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
             orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
@@ -242,7 +242,7 @@ public final class OpenOrders {
     }
 
     public boolean isTriggerReached(long order, Market market) {
-        int triggerKind = ConditionRecord.TRIGGER_KIND.get(knownOrders.getCondition(order));
+        int triggerKind = OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order));
         return getTriggerKey(order) <= Market.getTriggerSign(triggerKind) * market.getMarkTicks();
     }
 
@@ -270,12 +270,12 @@ public final class OpenOrders {
     }
 
     private long getRetryRound(long order) {
-        return ConditionRecord.RETRY_ROUND.get(knownOrders.getCondition(order));
+        return OrderExtensionRecord.RETRY_ROUND.get(knownOrders.getExtension(order));
     }
 
     private void storeRetryRound(long order, long retryRound) {
-        knownOrders.conditions.prepareWrite(knownOrders.getCondition(order));
-        ConditionRecord.RETRY_ROUND.set(knownOrders.getCondition(order), retryRound);
+        knownOrders.extensions.prepareWrite(knownOrders.getExtension(order));
+        OrderExtensionRecord.RETRY_ROUND.set(knownOrders.getExtension(order), retryRound);
     }
 
     public void addToBook(long order, Market market) {
@@ -291,7 +291,7 @@ public final class OpenOrders {
         long sideBlock = getSideBlock(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
             int firstIndex = PositionRecord.FIRST_REDUCE_ONLY.get(sideBlock);
-            ConditionRecord.NEXT_REDUCE_ONLY.set(knownOrders.claimCondition(order), firstIndex);
+            OrderExtensionRecord.NEXT_REDUCE_ONLY.set(knownOrders.claimExtension(order), firstIndex);
             PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, orders.getIndex(order));
         } else {
             PositionRecord.OPEN_LOTS.add(sideBlock, OrderRecord.getRemainingLots(order));
@@ -406,7 +406,7 @@ public final class OpenOrders {
     }
 
     public long findNextReduceOnly(long order) {
-        return orders.findRecord(ConditionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getCondition(order)));
+        return orders.findRecord(OrderExtensionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getExtension(order)));
     }
 
     private void unlinkOrder(long order, Market market) {
@@ -442,7 +442,7 @@ public final class OpenOrders {
     }
 
     private void unlinkReduceOnly(long order) {
-        int nextIndex = ConditionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getCondition(order));
+        int nextIndex = OrderExtensionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getExtension(order));
         long predecessor = findFirstReduceOnly(getPosition(order), OrderRecord.getSide(order));
         if (predecessor == order) {
             PositionRecord.FIRST_REDUCE_ONLY.set(getSideBlock(order), nextIndex);
@@ -451,7 +451,7 @@ public final class OpenOrders {
         while (findNextReduceOnly(predecessor) != order) {
             predecessor = findNextReduceOnly(predecessor);
         }
-        ConditionRecord.NEXT_REDUCE_ONLY.set(knownOrders.getCondition(predecessor), nextIndex);
+        OrderExtensionRecord.NEXT_REDUCE_ONLY.set(knownOrders.getExtension(predecessor), nextIndex);
     }
 
     private void releaseLots(long order, Market market, int lots) {
@@ -474,16 +474,16 @@ public final class OpenOrders {
     }
 
     private long getExpiryMs(long order) {
-        return ConditionRecord.EXPIRE_TIME_MS.get(knownOrders.getCondition(order));
+        return OrderExtensionRecord.EXPIRE_TIME_MS.get(knownOrders.getExtension(order));
     }
 
     private SortedIndex getTriggers(long order, Market market) {
-        return market.getTriggers(ConditionRecord.TRIGGER_KIND.get(knownOrders.getCondition(order)));
+        return market.getTriggers(OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order)));
     }
 
     private long getTriggerKey(long order) {
-        long condition = knownOrders.getCondition(order);
-        return Market.getTriggerSign(ConditionRecord.TRIGGER_KIND.get(condition))
-                * ConditionRecord.TRIGGER_PRICE_TICKS.get(condition);
+        long extension = knownOrders.getExtension(order);
+        return Market.getTriggerSign(OrderExtensionRecord.TRIGGER_KIND.get(extension))
+                * OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(extension);
     }
 }

@@ -53,8 +53,8 @@ public final class OrderRecord {
 
     public static final Field.Bytes CLIENT_ORDER_ID =
             LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
-    /** The index of the {@link ConditionRecord}, if there is one. */
-    public static final Field.Int32 CONDITION = LAYOUT.addInt32("condition");
+    /** The index of the {@link OrderExtensionRecord}, if there is one. */
+    public static final Field.Int32 EXTENSION = LAYOUT.addInt32("extension");
 
     /** See {@link LastOrderEvents}. It replaces a link when the order closes, and is small enough to prefetch through. */
     static final Field.Int32 CLOSE_CAUSE = new Field.Int32("closeCause", ACCOUNT_PREVIOUS.offset());

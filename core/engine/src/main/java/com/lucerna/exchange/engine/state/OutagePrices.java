@@ -39,7 +39,7 @@ public final class OutagePrices {
     public static boolean hasOutdatedPosition(ExchangeState state, long account) {
         if (isProtectionActive(state)) {
             for (int marketId = 0;
-                    (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                    (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
                 if (isOutdated(state, state.markets.getMarket(marketId))) {
                     return true;
                 }

@@ -14,13 +14,13 @@ public final class PositionSweeper {
     /** A command that creates a record has at least 16 bytes, so the table grows by at most 1/7 during a pass. */
     private static final int INPUT_BYTES_PER_RECORD = 2;
 
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final Markets markets;
     private int thresholdCount = MIN_RECORD_COUNT;
     /** The next index to visit, downward, or {@code NO_INDEX} between passes. */
     private int cursor = NO_INDEX;
 
-    PositionSweeper(Accounts accounts, Markets markets) {
+    PositionSweeper(AccountState accounts, Markets markets) {
         this.accounts = accounts;
         this.markets = markets;
     }

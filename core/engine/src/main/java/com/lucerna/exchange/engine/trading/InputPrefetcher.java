@@ -9,7 +9,7 @@ import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -67,7 +67,7 @@ final class InputPrefetcher {
     private final InputBuffer input;
     private final long global;
     private final Sessions sessions;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final Markets markets;
     private final KnownOrders knownOrders;
     private final long ordersAddress;

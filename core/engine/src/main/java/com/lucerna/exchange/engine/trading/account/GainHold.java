@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.trading.account;
 
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -33,7 +33,7 @@ public final class GainHold {
 
     private final ExchangeState state;
     private final long global;
-    private final Accounts accounts;
+    private final AccountState accounts;
 
     public GainHold(ExchangeState state) {
         this.state = state;
@@ -127,7 +127,7 @@ public final class GainHold {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         long gain = getOffset(accountId);
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             gain += computeDriftValue(
                     state.markets.getMarket(marketId),
                     PositionRecord.LOTS.get(accounts.getPosition(accountId, marketId)));

@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.trading.account;
 
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -31,7 +31,7 @@ public final class InsuranceFund {
 
     private final ExchangeState state;
     private final long global;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final MarginCalculator margin;
 
     public InsuranceFund(ExchangeState state, MarginCalculator margin) {
@@ -131,7 +131,7 @@ public final class InsuranceFund {
         long cap = computeCap();
         long drawSum = 0;
         for (int marketId = 0; remainingWeight > 0; ) {
-            marketId = Accounts.findNextPositionMarketId(account, marketId);
+            marketId = AccountState.findNextPositionMarketId(account, marketId);
             Market market = state.markets.getMarket(marketId);
             long weight = computeWeight(account, market, lossSum > 0);
             long part = Arithmetic.multiplyDivideDown(remainingAmount, weight, remainingWeight);
@@ -167,7 +167,7 @@ public final class InsuranceFund {
     private long sumWeights(long account, boolean isByLoss) {
         long sum = 0;
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             sum += computeWeight(account, state.markets.getMarket(marketId), isByLoss);
         }
         return sum;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.trading.account;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -24,7 +24,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 /** Every movement of money: fills, funding payments, insurance payments, haircuts, deposits and withdrawals. */
 public final class Ledger {
     private final ExchangeState state;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final MarginCalculator margin;
     private final GainHold hold;
     private final InsuranceFund fund;
@@ -170,7 +170,7 @@ public final class Ledger {
             return ResultCode.IN_LIQUIDATION;
         }
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             if (state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)) {
                 return ResultCode.MARKET_MODE;
             }
@@ -201,7 +201,7 @@ public final class Ledger {
         boolean isOpen = PositionRecord.LOTS.get(position) != 0;
         PositionRecord.FUNDING_INDEX.set(position, isOpen ? MarketRecord.FUNDING_INDEX.get(market.record) : 0);
         if (oldLots == 0 || !isOpen) {
-            Accounts.setHasPosition(account, market.id, isOpen);
+            AccountState.setHasPosition(account, market.id, isOpen);
         }
     }
 }

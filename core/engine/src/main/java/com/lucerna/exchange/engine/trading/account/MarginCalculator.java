@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.trading.account;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -31,10 +31,10 @@ public final class MarginCalculator {
 
     private final ExchangeState state;
     private final GainHold hold;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final Markets markets;
 
-    private final int[] positionIndexes = Accounts.createPositionList();
+    private final int[] positionIndexes = AccountState.createPositionList();
 
     public MarginCalculator(ExchangeState state) {
         this.state = state;
@@ -282,7 +282,7 @@ public final class MarginCalculator {
     public long computeBasisGain(long account) {
         long gain = 0;
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
             gain += computeBasisGain(markets.getMarket(marketId), PositionRecord.LOTS.get(position));
         }
@@ -299,7 +299,7 @@ public final class MarginCalculator {
     public long computeNonLiveNotional(long account) {
         long notional = 0;
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             Market market = markets.getMarket(marketId);
             if (!market.isLive(state.getSteadyMs())) {
                 long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
@@ -323,7 +323,7 @@ public final class MarginCalculator {
     private long computeCollateral(long account) {
         long collateral = 0;
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
             collateral += computeCollateral(markets.getMarket(marketId), PositionRecord.LOTS.get(position));
         }

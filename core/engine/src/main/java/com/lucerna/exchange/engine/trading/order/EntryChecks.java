@@ -3,7 +3,7 @@ package com.lucerna.exchange.engine.trading.order;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -25,7 +25,7 @@ public final class EntryChecks {
 
     private final ExchangeState state;
     private final Markets markets;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final MarginCalculator margin;
     private final CommandResult result;
     private final StepBudget budget;

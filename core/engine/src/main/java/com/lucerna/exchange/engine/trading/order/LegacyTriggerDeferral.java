@@ -1,9 +1,9 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
@@ -31,8 +31,8 @@ final class LegacyTriggerDeferral {
             return false;
         }
         long nowMs = state.getSteadyMs();
-        long condition = state.knownOrders.getCondition(order);
-        long storedDeadlineMs = ConditionRecord.DEFERRAL_DEADLINE_MS.get(condition);
+        long extension = state.knownOrders.getExtension(order);
+        long storedDeadlineMs = OrderExtensionRecord.DEFERRAL_DEADLINE_MS.get(extension);
         long deadlineMs = storedDeadlineMs != 0 ? storedDeadlineMs : nowMs + PARTIAL_FILL_DEFERRAL_MS;
         boolean defersPartialFill = isUnfilledFillOrKill
                 || (nowMs - MarketRecord.RESUME_TIME_MS.get(market.record) < PARTIAL_FILL_DEFERRAL_MS
@@ -41,7 +41,7 @@ final class LegacyTriggerDeferral {
         boolean isDeferred = simulator.wouldFailFillCheck(
                 request, state.openOrders.getPosition(order), market, defersPartialFill ? request.lots : 0);
         if (isDeferred) {
-            state.knownOrders.setDeferralDeadline(condition, deadlineMs);
+            state.knownOrders.setDeferralDeadline(extension, deadlineMs);
         }
         return isDeferred;
     }
@@ -49,7 +49,7 @@ final class LegacyTriggerDeferral {
     /** Returns whether a retried order stays deferred, because only a later retry can clear its deadline. */
     boolean renewDeferral(long order, Market market) {
         if (!state.openOrders.isTriggerReached(order, market)) {
-            state.knownOrders.setDeferralDeadline(state.knownOrders.getCondition(order), 0);
+            state.knownOrders.setDeferralDeadline(state.knownOrders.getExtension(order), 0);
             return false;
         }
         return !market.isLive(state.getSteadyMs());

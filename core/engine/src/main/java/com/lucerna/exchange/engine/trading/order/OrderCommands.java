@@ -3,9 +3,8 @@ package com.lucerna.exchange.engine.trading.order;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -15,6 +14,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OpenOrders;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
@@ -38,7 +38,7 @@ public final class OrderCommands {
     private final ExchangeState state;
     private final long global;
     private final Markets markets;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final KnownOrders knownOrders;
     private final OpenOrders openOrders;
     private final IdempotencyTable idempotency;
@@ -266,7 +266,7 @@ public final class OrderCommands {
     }
 
     private int getTriggerPriceTicks(long order) {
-        return ConditionRecord.TRIGGER_PRICE_TICKS.get(knownOrders.getCondition(order));
+        return OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(knownOrders.getExtension(order));
     }
 
     private ResultCode changeTerms(long order, Market market, int priceTicks, int requestedLots) {
@@ -385,15 +385,15 @@ public final class OrderCommands {
             ClientOrderIds.copyId(clientOrderId, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
             if ((request.attributes & OrderRecord.REDUCE_ONLY) != 0
                     && state.getRules().storesRequestedLots()) {
-                ConditionRecord.REQUESTED_LOTS.set(
-                        knownOrders.claimCondition(order), (int) WireFields.QUANTITY_LOTS.get(message));
+                OrderExtensionRecord.REQUESTED_LOTS.set(
+                        knownOrders.claimExtension(order), (int) WireFields.QUANTITY_LOTS.get(message));
             }
         }
         if (triggerKind != 0 || expireTimeMs != 0) {
-            long condition = knownOrders.claimCondition(order);
-            ConditionRecord.TRIGGER_KIND.set(condition, triggerKind);
-            ConditionRecord.TRIGGER_PRICE_TICKS.set(condition, (int) triggerPriceTicks);
-            ConditionRecord.EXPIRE_TIME_MS.set(condition, expireTimeMs);
+            long extension = knownOrders.claimExtension(order);
+            OrderExtensionRecord.TRIGGER_KIND.set(extension, triggerKind);
+            OrderExtensionRecord.TRIGGER_PRICE_TICKS.set(extension, (int) triggerPriceTicks);
+            OrderExtensionRecord.EXPIRE_TIME_MS.set(extension, expireTimeMs);
         }
         return order;
     }

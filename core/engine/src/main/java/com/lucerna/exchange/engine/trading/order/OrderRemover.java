@@ -3,7 +3,7 @@ package com.lucerna.exchange.engine.trading.order;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
@@ -32,7 +32,7 @@ public final class OrderRemover {
     private final CommandResult result;
 
     private final RemovalPrefetcher prefetcher;
-    private final int[] positionIndexes = Accounts.createPositionList();
+    private final int[] positionIndexes = AccountState.createPositionList();
 
     public OrderRemover(ExchangeState state, EventWriter events, CommandResult result) {
         this.state = state;

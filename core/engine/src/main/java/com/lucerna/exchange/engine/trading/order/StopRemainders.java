@@ -1,9 +1,9 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
@@ -22,7 +22,7 @@ final class StopRemainders {
                         && OrderRecord.hasAttribute(order, OrderRecord.MARKET_ORDER));
         if (!isTemporary
                 || !state.getRules().keepsStopRemainders()
-                || ConditionRecord.TRIGGER_KIND.get(state.knownOrders.getCondition(order)) == 0) {
+                || OrderExtensionRecord.TRIGGER_KIND.get(state.knownOrders.getExtension(order)) == 0) {
             return false;
         }
         // An order that only adds to the position, and lacks margin although all its prices are live, protects nothing.

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.engine.trading.query;
 
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** Lists the markets in which an account has a position record, so that a query reads no other. */
 final class AccountMarkets {
     private final ExchangeState state;
-    private final int[] entries = Accounts.createPositionList();
+    private final int[] entries = AccountState.createPositionList();
 
     AccountMarkets(ExchangeState state) {
         this.state = state;

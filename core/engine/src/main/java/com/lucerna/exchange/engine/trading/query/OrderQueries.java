@@ -6,9 +6,9 @@ import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
@@ -157,7 +157,7 @@ final class OrderQueries {
         for (int i = 0; i < rowCount; i++) {
             long order = rowOrders[i];
             int attributes = OrderRecord.ATTRIBUTES.get(order);
-            long condition = state.knownOrders.getCondition(order);
+            long extension = state.knownOrders.getExtension(order);
             boolean isVoided = OrderRecord.isOpen(order) && state.openOrders.isVoided(order);
             rows.next()
                     .orderId(OrderRecord.ORDER_ID.get(order))
@@ -169,14 +169,14 @@ final class OrderQueries {
                     .quantityLots(OrderRecord.QUANTITY_LOTS.get(order))
                     .filledLots(OrderRecord.FILLED_LOTS.get(order))
                     .filledNotional(OrderRecord.FILLED_NOTIONAL.get(order))
-                    .triggerPriceTicks(ConditionRecord.TRIGGER_PRICE_TICKS.get(condition))
-                    .expireTimeMs(ConditionRecord.EXPIRE_TIME_MS.get(condition))
+                    .triggerPriceTicks(OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(extension))
+                    .expireTimeMs(OrderExtensionRecord.EXPIRE_TIME_MS.get(extension))
                     .createTimeMs(OrderRecord.CREATE_TIME_MS.get(order))
                     .updateTimeMs(isVoided ? 0 : state.lastOrderEvents.getTimeMs(order))
-                    .requestedLots(ConditionRecord.REQUESTED_LOTS.get(condition))
+                    .requestedLots(OrderExtensionRecord.REQUESTED_LOTS.get(extension))
                     .reason(state.openOrders.getVisibleReason(order))
                     .selfTrade(SelfTradeMode.get((short) OrderRecord.unpackSelfTradeMode(attributes)))
-                    .triggerKind(TriggerKind.get((short) ConditionRecord.TRIGGER_KIND.get(condition)))
+                    .triggerKind(TriggerKind.get((short) OrderExtensionRecord.TRIGGER_KIND.get(extension)))
                     .hasTriggered(state.lastOrderEvents.hasTriggered(order) ? Flag.YES : Flag.NO);
             rows.flags()
                     .clear()

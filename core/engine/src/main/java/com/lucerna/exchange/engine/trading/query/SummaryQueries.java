@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.trading.query;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
@@ -23,7 +23,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** The queries about one account, the markets and the exchange. */
 final class SummaryQueries {
     private final ExchangeState state;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final ReplyWriter reply;
     private final MarginCalculator margin;
     private final InsuranceFund fund;

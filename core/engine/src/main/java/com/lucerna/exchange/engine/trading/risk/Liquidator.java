@@ -4,7 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -30,7 +30,7 @@ public final class Liquidator {
     private static final int MAX_STEP_COUNT = 64;
 
     private final ExchangeState state;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final MarginCalculator margin;
     private final Ledger ledger;
     private final Matcher matcher;
@@ -274,7 +274,7 @@ public final class Liquidator {
         long largestPosition = NO_RECORD;
         long largestNotional = 0;
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
             if (!market.isLive(state.getSteadyMs())) {
                 if (state.getRules().liquidatesBesideNonLiveMarkets()) {
@@ -294,7 +294,7 @@ public final class Liquidator {
 
     private void requestQueues() {
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
             int lots = PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId));
             int queueBit = 1 << Sides.getOpposite(Sides.getPositionSide(lots));

@@ -9,7 +9,7 @@ import static com.lucerna.exchange.engine.state.ScanPhases.SCANNING;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -55,7 +55,7 @@ public final class RiskScan {
 
     private final ExchangeState state;
     private final long global;
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final MarginCalculator margin;
     private final Ledger ledger;
     private final OrderRemover remover;
@@ -64,7 +64,7 @@ public final class RiskScan {
     private final Haircut haircut;
     private final MarketModes modes;
     private final ScanPrefetcher prefetcher;
-    private final int[] positionIndexes = Accounts.createPositionList();
+    private final int[] positionIndexes = AccountState.createPositionList();
     private int budget;
 
     public RiskScan(
@@ -276,7 +276,7 @@ public final class RiskScan {
     private void settleFunding(long account) {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             if (ledger.settleFunding(
                     account, accounts.getPosition(accountId, marketId), state.markets.getMarket(marketId))) {
                 budget -= SETTLE_COST;
@@ -301,7 +301,7 @@ public final class RiskScan {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         boolean isEvaluated = false;
         for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
             int requestedQueues = MarketRecord.REQUESTED_QUEUES.get(market.record);
             long position = accounts.getPosition(accountId, marketId);

@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.trading.risk;
 
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Markets;
@@ -17,7 +17,7 @@ final class ScanPrefetcher {
     private static final int GROUP_POSITION_COUNT = 128;
     private static final int MAX_MAKER_STAGE_COUNT = 32;
 
-    private final Accounts accounts;
+    private final AccountState accounts;
     private final Markets markets;
     private final MakerPrefetcher makers;
     private final MarginCalculator margin;

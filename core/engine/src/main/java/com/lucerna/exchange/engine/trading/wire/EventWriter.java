@@ -7,13 +7,13 @@ import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
-import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
@@ -158,12 +158,12 @@ public final class EventWriter {
         if (reason != OrderReason.PLACED) {
             state.lastOrderEvents.recordUpdate(order, status);
         }
-        long condition = state.knownOrders.getCondition(order);
+        long extension = state.knownOrders.getExtension(order);
         int accountId = OrderRecord.ACCOUNT_ID.get(order);
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
         int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
-        long sequence = takeAccountSequence(Accounts.getAccount(accountsAddress, accountId));
+        long sequence = takeAccountSequence(AccountState.getAccount(accountsAddress, accountId));
         long block = appendMessage(
                 ORDER_EVENT_HEADER,
                 OrderEventEncoder.BLOCK_LENGTH + 1 + idLength,
@@ -185,12 +185,16 @@ public final class EventWriter {
         putLong(block + OrderEventEncoder.filledNotionalEncodingOffset(), OrderRecord.FILLED_NOTIONAL.get(order));
         putInt(
                 block + OrderEventEncoder.triggerPriceTicksEncodingOffset(),
-                ConditionRecord.TRIGGER_PRICE_TICKS.get(condition));
-        putByte(block + OrderEventEncoder.triggerKindEncodingOffset(), ConditionRecord.TRIGGER_KIND.get(condition));
+                OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(extension));
+        putByte(
+                block + OrderEventEncoder.triggerKindEncodingOffset(),
+                OrderExtensionRecord.TRIGGER_KIND.get(extension));
         putByte(
                 block + OrderEventEncoder.hasTriggeredEncodingOffset(),
                 state.lastOrderEvents.hasTriggered(order) ? 1 : 0);
-        putLong(block + OrderEventEncoder.expireTimeMsEncodingOffset(), ConditionRecord.EXPIRE_TIME_MS.get(condition));
+        putLong(
+                block + OrderEventEncoder.expireTimeMsEncodingOffset(),
+                OrderExtensionRecord.EXPIRE_TIME_MS.get(extension));
         putByte(block + OrderEventEncoder.BLOCK_LENGTH, idLength);
         if (idLength > 0) {
             UnsafeApi.copyMemory(id, block + OrderEventEncoder.BLOCK_LENGTH + 1, idLength);
@@ -200,7 +204,7 @@ public final class EventWriter {
     public void emitFillEvent(
             Trade trade, long position, int side, FillKind kind, long orderId, long fee, long realizedPnl) {
         int accountId = PositionRecord.ACCOUNT_ID.get(position);
-        long account = Accounts.getAccount(accountsAddress, accountId);
+        long account = AccountState.getAccount(accountsAddress, accountId);
         long sequence = takeAccountSequence(account);
         long block =
                 appendMessage(FILL_EVENT_HEADER, FillEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_ACCOUNT, accountId);

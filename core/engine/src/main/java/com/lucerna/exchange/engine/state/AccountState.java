@@ -10,10 +10,10 @@ import com.lucerna.exchange.protocol.Limits;
 import java.util.function.BooleanSupplier;
 
 /**
- * Accounts, addressed by id, and their positions. A position record is created on first use. {@link PositionSweeper} frees
+ * The accounts, addressed by id, and their positions. A position record is created on first use. {@link PositionSweeper} frees
  * unused ones between batches, so no result may depend on whether such a record exists.
  */
-public final class Accounts {
+public final class AccountState {
     /** The result of {@link #findNextPositionMarketId} after the last position. */
     public static final int NO_MARKET = 0;
 
@@ -36,7 +36,7 @@ public final class Accounts {
     /** The pages of the table that hold an account. */
     private long pageCount;
 
-    Accounts(Store store, BooleanSupplier startsIdle) {
+    AccountState(Store store, BooleanSupplier startsIdle) {
         table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ID + 1);
         extensions = new Table(store, AccountExtensionRecord.LAYOUT, EngineLimits.MAX_ID + 1);
         positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);

@@ -7,7 +7,7 @@ import com.lucerna.exchange.engine.memory.RecordCodec;
 import java.util.List;
 
 /** The fields that few orders need, such as a trigger or an expiry. The record is created on first use. */
-public final class ConditionRecord {
+public final class OrderExtensionRecord {
     public static final Layout LAYOUT = new Layout("order extension", 128);
 
     public static final Field.Int64 ORDER_ID = LAYOUT.addInt64("orderId");
@@ -41,12 +41,12 @@ public final class ConditionRecord {
             .introduceFields(RulesVersion.V4, DEFERRAL_DEADLINE_MS)
             .introduceFields(RulesVersion.V3, REQUESTED_LOTS, UPDATE_TIME_MS);
 
-    private ConditionRecord() {}
+    private OrderExtensionRecord() {}
 
-    public static boolean hasEncodedState(long condition) {
-        return EXPIRE_TIME_MS.get(condition) != 0
-                || TRIGGER_KIND.get(condition) != 0
-                || REQUESTED_LOTS.get(condition) != 0
-                || UPDATE_TIME_MS.get(condition) != 0;
+    public static boolean hasEncodedState(long extension) {
+        return EXPIRE_TIME_MS.get(extension) != 0
+                || TRIGGER_KIND.get(extension) != 0
+                || REQUESTED_LOTS.get(extension) != 0
+                || UPDATE_TIME_MS.get(extension) != 0;
     }
 }
