@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -24,15 +25,21 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 /** Every movement of money: fills, funding payments, insurance payments, haircuts, deposits and withdrawals. */
 public final class Ledger {
     private final ExchangeState state;
+    private final ExecutionCounters counters;
     private final AccountState accounts;
     private final MarginCalculator margin;
     private final GainHold hold;
     private final InsuranceFund fund;
     private final EventWriter events;
     private final long insuranceAccount;
-    private final long feeAccount;
 
-    public Ledger(ExchangeState state, MarginCalculator margin, GainHold hold, EventWriter events) {
+    public Ledger(
+            ExchangeState state,
+            MarginCalculator margin,
+            GainHold hold,
+            EventWriter events,
+            ExecutionCounters counters) {
+        this.counters = counters;
         this.hold = hold;
         this.state = state;
         this.margin = margin;
@@ -40,7 +47,6 @@ public final class Ledger {
         accounts = state.accounts;
         fund = new InsuranceFund(state, margin);
         insuranceAccount = accounts.getAccount(Limits.INSURANCE_ACCOUNT_ID);
-        feeAccount = accounts.getAccount(Limits.FEE_ACCOUNT_ID);
     }
 
     public InsuranceFund getInsuranceFund() {
@@ -49,6 +55,12 @@ public final class Ledger {
 
     public long getInsuranceCash() {
         return AccountRecord.CASH.get(insuranceAccount);
+    }
+
+    /** Brings the fee account up to date, and returns its cash. */
+    public long publishFeeCash() {
+        counters.publishSums();
+        return counters.getFeeCash();
     }
 
     /** Books one party's side of a trade. The fee of a liquidation goes to the insurance fund. */
@@ -82,7 +94,11 @@ public final class Ledger {
             hold.recordFill(trade, PositionRecord.ACCOUNT_ID.get(position), side, fee);
         }
         accounts.addCash(account, realizedPnl - fee);
-        accounts.addCash(kind == FillKind.LIQUIDATION ? insuranceAccount : feeAccount, fee);
+        if (kind == FillKind.LIQUIDATION) {
+            accounts.addCash(insuranceAccount, fee);
+        } else {
+            counters.addFee(fee);
+        }
         events.emitFillEvent(trade, position, side, kind, orderId, fee, realizedPnl);
     }
 
@@ -137,6 +153,7 @@ public final class Ledger {
     }
 
     public void creditDeposit(DepositInputDecoder deposit) {
+        counters.publishSums();
         if (deposit.depositNumber() != GlobalRecord.DEPOSIT_CURSOR.get(state.global) + 1) {
             return;
         }
@@ -160,6 +177,7 @@ public final class Ledger {
     }
 
     public ResultCode withdrawCash(long account, long amount, CommandResult result) {
+        counters.publishSums();
         if (GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(state.global) != 0) {
             return ResultCode.WITHDRAWALS_PAUSED;
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.IdempotencyTable;
 import com.lucerna.exchange.engine.state.KnownOrders;
@@ -36,6 +37,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 /** Places, cancels and amends orders. Each method takes the address of a well-formed message. */
 public final class OrderCommands {
     private final ExchangeState state;
+    private final ExecutionCounters counters;
     private final long global;
     private final Markets markets;
     private final AccountState accounts;
@@ -65,7 +67,9 @@ public final class OrderCommands {
             Matcher matcher,
             OrderRemover remover,
             EventWriter events,
-            CommandResult result) {
+            CommandResult result,
+            ExecutionCounters counters) {
+        this.counters = counters;
         this.state = state;
         global = state.global;
         markets = state.markets;
@@ -344,7 +348,7 @@ public final class OrderCommands {
                 || knownOrders.isFull()
                 || ((attributes & OrderRecord.FROM_WEB_API) != 0
                         && knownOrders.isFullOfWebOrders(accountId, maxOpenOrders))
-                || accounts.getCash(Limits.FEE_ACCOUNT_ID) > EngineLimits.BALANCE_LIMIT;
+                || counters.getFeeCash() > EngineLimits.BALANCE_LIMIT;
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
 

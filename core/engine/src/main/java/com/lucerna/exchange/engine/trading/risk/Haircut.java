@@ -73,7 +73,7 @@ final class Haircut {
         if (ledger.getInsuranceFund().drawBeyondCap()) {
             return true;
         }
-        long amount = Math.min(getShortfall(), state.accounts.getCash(Limits.FEE_ACCOUNT_ID));
+        long amount = Math.min(getShortfall(), ledger.publishFeeCash());
         if (amount > 0) {
             ledger.chargeHaircut(state.accounts.getAccount(Limits.FEE_ACCOUNT_ID), amount);
         }

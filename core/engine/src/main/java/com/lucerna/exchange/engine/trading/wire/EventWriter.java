@@ -10,6 +10,7 @@ import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -56,6 +57,7 @@ public final class EventWriter {
     private static final int FILL_EVENT_HEADER = MessageWriter.getHeader(FillEventEncoder.TEMPLATE_ID);
 
     private final ExchangeState state;
+    private final ExecutionCounters counters;
     private final long global;
     private final long accountsAddress;
     private final long bufferAddress;
@@ -68,7 +70,8 @@ public final class EventWriter {
     private OutputBuffer output = new OutputBuffer(0);
     private long endAddress;
 
-    public EventWriter(ExchangeState state) {
+    public EventWriter(ExchangeState state, ExecutionCounters counters) {
+        this.counters = counters;
         this.state = state;
         global = state.global;
         accountTable = state.accounts.table;
@@ -137,7 +140,7 @@ public final class EventWriter {
     public void emitTradeEvent(
             Trade trade, FillKind kind, long makerOrderId, long takerOrderId, int makerRemainingLots) {
         trade.id = takeMarketSequence(trade.market);
-        GlobalRecord.FILL_COUNT.add(global, 1);
+        counters.countFill();
         long block = appendMessage(
                 TRADE_EVENT_HEADER, TradeEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_MARKET, trade.market.id);
 

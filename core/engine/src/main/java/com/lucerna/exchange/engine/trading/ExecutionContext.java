@@ -1,0 +1,51 @@
+package com.lucerna.exchange.engine.trading;
+
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.ExecutionCounters;
+import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.engine.trading.order.EntryChecks;
+import com.lucerna.exchange.engine.trading.order.Matcher;
+import com.lucerna.exchange.engine.trading.order.OrderCommands;
+import com.lucerna.exchange.engine.trading.order.OrderRemover;
+import com.lucerna.exchange.engine.trading.order.StepBudget;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.engine.trading.wire.InputBuffer;
+
+/**
+ * The order logic with the scratch objects, output buffer, step budget and counters of one thread. It holds no replicated
+ * state between batches.
+ */
+final class ExecutionContext {
+    final ExecutionCounters counters;
+    final InputBuffer input;
+    final InputPrefetcher prefetcher;
+    final EventWriter events;
+    final CommandResult result;
+    final MarginCalculator margin;
+    final GainHold hold;
+    final StepBudget stepBudget;
+    final Ledger ledger;
+    final OrderRemover remover;
+    final Matcher matcher;
+    final EntryChecks entryChecks;
+    final OrderCommands orders;
+
+    ExecutionContext(ExchangeState state) {
+        counters = new ExecutionCounters(state);
+        input = new InputBuffer(state);
+        prefetcher = new InputPrefetcher(state, input);
+        events = new EventWriter(state, counters);
+        result = new CommandResult(state);
+        margin = new MarginCalculator(state);
+        hold = new GainHold(state);
+        stepBudget = new StepBudget(state);
+        ledger = new Ledger(state, margin, hold, events, counters);
+        remover = new OrderRemover(state, events, result);
+        matcher = new Matcher(state, margin, ledger, remover, events, result, stepBudget);
+        entryChecks = new EntryChecks(state, margin, result, stepBudget);
+        orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result, counters);
+    }
+}
