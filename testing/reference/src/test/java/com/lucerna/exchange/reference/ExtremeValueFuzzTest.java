@@ -74,7 +74,7 @@ final class ExtremeValueFuzzTest {
             this.draws = draws;
             this.driver = driver;
             driver.createTraders(ACCOUNT_IDS, 1L << draws.pickOne(1, 30, 44, 50, 56));
-            for (int marketId = draws.pickOne(1, 2, 3, 12); marketId > 0; marketId--) {
+            for (int marketId = 1, marketCount = draws.pickOne(1, 2, 3, 12); marketId <= marketCount; marketId++) {
                 var market = new MarketParameters(marketId);
                 long unit = 1L << draws.pickOne(0, 0, 10, 22, 33, 52, 53);
                 market.tickSizeNanos = 1_000_000L << (Long.numberOfTrailingZeros(unit) / 2);
