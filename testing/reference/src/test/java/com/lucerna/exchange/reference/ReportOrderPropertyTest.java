@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference;
 
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +36,7 @@ final class ReportOrderPropertyTest {
     private static final int MAKER_ID = 5;
     private static final List<Integer> TRADER_IDS =
             IntStream.range(6, 16).boxed().toList();
+    private static final long FUNDING_INTERVAL_MS = 3_600_000;
     private static final long START_PRICE_TICKS = 10_000;
 
     private record Report(int sourceId, int marketId, long priceTicks) {}
@@ -52,13 +54,16 @@ final class ReportOrderPropertyTest {
                         .isEqualTo(expectedAccounts);
             }
         }
-        assertThat(observedReasons).contains(BalanceReason.INSURANCE, BalanceReason.HAIRCUT);
+        assertThat(observedReasons).contains(BalanceReason.FUNDING, BalanceReason.INSURANCE, BalanceReason.HAIRCUT);
     }
 
     /** Returns every account after the grace period. With {@code orderSeed} 0 all reports arrive in one batch. */
     private List<String> runOutage(int seed, int fundCash, int orderSeed) {
         var random = new Random(seed);
         try (var driver = new ExchangeDriver(new ComparingExecutor(50))) {
+            // The outage includes a funding time.
+            driver.advanceTime(FUNDING_INTERVAL_MS - 34_000);
+            driver.advanceTimeWithoutOutage(31_000);
             openPositions(driver, random);
             driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(fundCash));
             List<Report> reports = drawReports(random, 5_000);
@@ -89,6 +94,7 @@ final class ReportOrderPropertyTest {
         driver.createTraders(TRADER_IDS, convertToCash(1_000));
         for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
             var parameters = new MarketParameters(marketId);
+            parameters.fundingIntervalMs = FUNDING_INTERVAL_MS;
             parameters.indexTimeoutMs = 10_000;
             parameters.liquidationPenaltyPpm = 10_000;
             parameters.minSourceCount = random.nextInt(SOURCE_IDS.size());
@@ -107,6 +113,12 @@ final class ReportOrderPropertyTest {
                         traderIds.get(index + 1),
                         new OrderRequest(marketId, Side.BUY, lots, START_PRICE_TICKS));
             }
+            // Several stops in one market would compete for its book, in the order in which their accounts get prices.
+            var stop = new OrderRequest(marketId, Side.SELL, 5, 0);
+            stop.isMarket = true;
+            stop.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+            stop.triggerPriceTicks = random.nextLong(6_000, START_PRICE_TICKS);
+            placeOrder(driver, TRADER_IDS.get(marketId), stop);
             for (long distanceTicks = 1_000; distanceTicks <= 3_000; distanceTicks += 400) {
                 placeOrder(
                         driver, MAKER_ID, new OrderRequest(marketId, Side.BUY, 3, START_PRICE_TICKS - distanceTicks));
