@@ -15,7 +15,7 @@ public interface Engine extends AutoCloseable {
     long NO_DEADLINE = Long.MAX_VALUE;
 
     /** The upper bound of the length of a query's reply, in bytes. */
-    int MAX_REPLY_LENGTH = 640 << 10;
+    int MAX_REPLY_LENGTH = 704 << 10;
 
     /**
      * Executes one batch and one bounded slice of pending work, and appends the output records to {@code output}. No

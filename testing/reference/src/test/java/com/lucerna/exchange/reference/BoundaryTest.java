@@ -71,6 +71,7 @@ final class BoundaryTest extends ScenarioSupport {
 
     @Test
     void fundThatExactlyCoversTheDeficitSparesTheCounterparty() {
+        driver.administerExchange(Commands.encodeInsuranceCap(/* capPpm= */ 1_000_000, /* windowMs= */ 1_000));
         createTrader(A, 1000);
         createAmpleTraders(B);
         driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(500));

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;

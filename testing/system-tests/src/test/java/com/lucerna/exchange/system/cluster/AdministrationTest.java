@@ -104,7 +104,7 @@ final class AdministrationTest {
     @Test
     void insuranceCapIsShownAndSet() {
         assertThat(runCommand("admin show-insurance").expectSuccess()).contains("cap_ppm=500000 window_s=86400");
-        assertThat(runCommand("admin set-insurance-cap 0").expectFailure()).contains("cap_ppm");
+        assertThat(runCommand("admin set-insurance-cap 0").expectExitCode(3)).contains("cap_ppm");
         runCommand("admin set-insurance-cap 100000 --window-s 60").expectSuccess();
         runCommand("admin set-insurance-cap 200000").expectSuccess();
         assertThat(runCommand("admin show-insurance").expectSuccess()).contains("cap_ppm=200000 window_s=60");
@@ -115,7 +115,7 @@ final class AdministrationTest {
         runCommand("admin set-market SETTLED" + NEW_MARKET_OPTIONS).expectSuccess();
         assertThat(runCommand("admin settle-market SETTLED 1 SETTLED 2").expectFailure())
                 .contains("twice");
-        assertThat(runCommand("admin settle-market SETTLED 1 TEST-USD").expectFailure())
+        assertThat(runCommand("admin settle-market SETTLED 1 TEST-USD").expectExitCode(2))
                 .contains("PRICE");
         assertThat(runCommand("admin settle-market SETTLED 1 TEST-USD 0 --outside-band")
                         .expectFailure())
