@@ -12,4 +12,4 @@ link closes too. The 300 ms alone were rejected, because a killed process can ta
 
 **Cost.** One flag in `ProbeReply`. A gateway that is killed while its disk stalls counts as silent, which takes 5 s.
 
-**Tests.** `CancelOnDisconnectTest.ordersStayWhileTheGatewaysDiskStalls`, `ShardExitDetectorTest.reportsAnExitAfterABriefSilenceOnlyIfTheControlLinkClosesToo`.
+**Tests.** `CancelOnDisconnectTest.ordersStayWhileTheGatewaysDiskStalls`, `ShardLeaseTest.reportsAnExitAfterABriefSilenceOnlyIfTheControlLinkClosesToo`.

@@ -1,6 +1,6 @@
 # x6-silent-gateway: cancel-on-disconnect fires up to 5 s late after a gateway's death
 
-State: open. It is fixed for a gateway whose process ends while the cluster serves.
+State: limit. It is fixed for a gateway whose process ends while the cluster serves, and for a client that logs in late.
 
 A model reviewer found that two pages of the manual disagreed. The promise was first weakened to match the code.
 
@@ -14,7 +14,7 @@ and not to cancel in the others, and the operators see the same in both. So no t
 which waits 2 s for a silent gateway, can move. A gateway that ends while the operators are paused or down looks like one that is slow to reconnect. `shard_timeout_ms` sets the limit, and a dead-man switch does not
 depend on any gateway.
 
-If the client logs in elsewhere after its grace period, and its silent gateway does not deliver the disconnect within 5 s of that login, [the orders stay](third-engine-03-late-disconnect-cancels-long-after-login.md).
+A late login elsewhere [kept the orders](third-engine-03-late-disconnect-cancels-long-after-login.md). Under rules version 5 the client [reports its absence](../gateway-leases.md).
 
 **Runs.** On real processes, at a load average of over 200, the leader logged the loss 760 to 810 ms after the close in 7 of 7 kills. The process took 100 to 250 ms to exit. In an earlier run, which kept no log, a taker still
 filled 1.1 s after the signal in 1 of 3 kills; a slower exit would explain that.
@@ -22,5 +22,6 @@ filled 1.1 s after the signal in 1 of 3 kills; a slower exit would explain that.
 **Cost.** One input under rules version 4. After a gateway's crash its clients have the grace period to log in again, and no longer 5 s more. A running gateway whose working links the network resets, and that
 cannot reconnect for 750 ms, loses its sessions. The first version also caught a gateway that closed its links itself: [third-gateway-04](third-gateway-04-running-gateway-counts-as-stopped.md).
 
-**Tests.** `CancelOnDisconnectTest`, `ShardExitDetectorTest` and `TimerScenarioTest.timeSinceTheExitOfAShardCountsTowardTheGracePeriod`.
-`CancelOnDisconnectTest.ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower` is the expected failure.
+**Tests.** `CancelOnDisconnectTest`, `ShardLeaseTest` and `TimerScenarioTest.timeSinceTheExitOfAShardCountsTowardTheGracePeriod`.
+`loginElsewhereKeepsTheOrdersOnlyAfterABriefAbsence` failed without the report. The expected failure demanded a cancel 2 s after a power loss, which contradicts
+`ordersStayWhileTheGatewayOnlyPauses`; `ordersAreCancelledAGracePeriodAfterTheLeaseOfAGatewayWithoutPowerExpires` checks the documented bound instead.

@@ -58,7 +58,7 @@
     <field name="amount" id="3" type="int64"/>
   </sbe:message>
   <!-- Disconnects every session whose present connection is on this shard. Sent by a shard when it starts, and by
-       the leader when a shard stays unreachable. -->
+       the leader, before rules version 4, when the lease of a shard expires. -->
   <sbe:message name="ShardLostInput" id="105">
     <field name="shardId" id="1" type="uint16"/>
   </sbe:message>
@@ -77,7 +77,7 @@
   <sbe:message name="OutageInput" id="107" sinceVersion="3">
     <field name="durationMs" id="1" type="int32"/>
   </sbe:message>
-  <!-- A DisconnectInput without a clean logout, with the leader's time (OperatorStatus.timeMs) at which the connection
+  <!-- A DisconnectInput without a clean logout, with the steady time (latest time under rules version 4) at which the connection
        ended. A gateway sends it only to a leader that runs rules version 4 or later. It sends timeMs relative to the
        sending, so at most 0, and the leader adds its time of receipt. -->
   <sbe:message name="TimedDisconnectInput" id="108" sinceVersion="3">
@@ -85,7 +85,15 @@
     <field name="connectionId" id="2" type="int32"/>
     <field name="timeMs" id="3" type="int64"/>
   </sbe:message>
-  <!-- A ShardLostInput that the leader logs for a shard whose connections ended elapsedMs earlier. -->
+  <!-- A client's Absence. It precedes the LoginInput with the same keyId, slot and connectionNumber. A gateway sends it
+       only to a leader that runs rules version 5 or later. -->
+  <sbe:message name="AbsenceInput" id="116" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="slot" id="2" type="uint16"/>
+    <field name="connectionNumber" id="3" type="int64"/>
+    <field name="durationMs" id="4" type="int32"/>
+  </sbe:message>
+  <!-- A ShardLostInput that the leader logs when a lease expires. The connections ended elapsedMs earlier. -->
   <sbe:message name="TimedShardLostInput" id="115" sinceVersion="3">
     <field name="shardId" id="1" type="uint16"/>
     <field name="elapsedMs" id="2" type="int32"/>

@@ -80,6 +80,11 @@
     <field name="timeMs" id="1" type="int64"/>
     <field name="requestTimeMs" id="20" type="OptionalInt64" sinceVersion="4" description="The request time, or 0 if there is none"/>
   </sbe:message>
+  <!-- May precede the Login of a session whose connection with cancelOnDisconnect ended durationMs ago, if the Hello has
+       acceptsAbsence. From the grace period plus 1,000 ms, the orders are cancelled before the login. -->
+  <sbe:message name="Absence" id="149" sinceVersion="4">
+    <field name="durationMs" id="1" type="int32"/>
+  </sbe:message>
 
   <!-- ===== Gateway to client (150-169) ===== -->
   <!-- The first frame of a connection. historyId changes when the exchange is restored with a loss. A client that saw
@@ -88,6 +93,7 @@
     <field name="gatewayIndex" id="1" type="uint16"/>
     <field name="challenge" id="2" type="Bytes32"/>
     <field name="historyId" id="3" type="OptionalInt64" sinceVersion="2"/>
+    <field name="acceptsAbsence" id="30" type="Flag" sinceVersion="4"/>
   </sbe:message>
   <!-- lastSequence is the last executed number of the session, and timeMs the log time. Unless ACCEPTED, the
        connection closes; with STALE_CONNECTION, connectionNumber is the number to exceed. -->

@@ -42,6 +42,10 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    public boolean infersGatewayOutages() {
+        return version == RulesVersion.V4;
+    }
+
     public boolean recordsSupersessions() {
         return version >= RulesVersion.V4;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.gateway.feed.EventBlock;
 import com.lucerna.exchange.gateway.feed.FeedSink;
+import com.lucerna.exchange.protocol.sbe.AbsenceDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
@@ -65,6 +66,9 @@ final class ClientConnection implements FeedSink {
     /** Whether the master secret that the login proved has been retired since. */
     BooleanSupplier isSecretRetired = () -> false;
 
+    /** From the {@code Absence} before the login, or 0. */
+    int absenceMs;
+
     boolean cancelsOnDisconnect;
     int sessionId;
     int connectionId;
@@ -124,10 +128,11 @@ final class ClientConnection implements FeedSink {
 
     /** Returns whether the client may send this frame in its present state. */
     boolean isFrameExpected(int templateId) {
+        boolean isLoginFrame = templateId == LoginDecoder.TEMPLATE_ID || templateId == AbsenceDecoder.TEMPLATE_ID;
         return switch (state) {
-            case AWAITING_LOGIN -> templateId == LoginDecoder.TEMPLATE_ID;
-            case ACTIVE -> templateId != LoginDecoder.TEMPLATE_ID;
-            case OBSERVING -> templateId != LoginDecoder.TEMPLATE_ID && templateId != RequestsDecoder.TEMPLATE_ID;
+            case AWAITING_LOGIN -> isLoginFrame;
+            case ACTIVE -> !isLoginFrame;
+            case OBSERVING -> !isLoginFrame && templateId != RequestsDecoder.TEMPLATE_ID;
             default -> false;
         };
     }

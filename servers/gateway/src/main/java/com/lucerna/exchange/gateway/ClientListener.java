@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AbsenceDecoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
@@ -40,7 +41,7 @@ final class ClientListener implements LinkListener {
             Consumer<ClientConnection> releaseConnection) {}
 
     /** The attachment of a link on its way to another shard: a copy of its authenticated {@code Login}. */
-    private record TransferredLogin(DirectBuffer frame, BooleanSupplier isSecretRetired) {}
+    private record TransferredLogin(DirectBuffer frame, BooleanSupplier isSecretRetired, int absenceMs) {}
 
     private final int shardIndex;
     private final ShardRoles roles;
@@ -67,6 +68,7 @@ final class ClientListener implements LinkListener {
         parts.clients().add(client);
         if (attachment instanceof TransferredLogin login) {
             client.isSecretRetired = login.isSecretRetired();
+            client.absenceMs = login.absenceMs();
             services.sessions().startSession(client, wrapDecoder(loginDecoder, login.frame(), 0));
         } else {
             services.sessions().sendHello(client);
@@ -87,7 +89,8 @@ final class ClientListener implements LinkListener {
         if (target != null) {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
-            client.link.setAttachment(new TransferredLogin(new UnsafeBuffer(frame), client.isSecretRetired));
+            client.link.setAttachment(
+                    new TransferredLogin(new UnsafeBuffer(frame), client.isSecretRetired, client.absenceMs));
             if (client.link.transferTo(target.network(), target.listener())) {
                 detachClient(client);
                 return;
@@ -144,6 +147,11 @@ final class ClientListener implements LinkListener {
                 services.intake().onRequests(client, wrapDecoder(requestsDecoder, buffer, offset));
             case ReadDecoder.TEMPLATE_ID -> services.reads().onRead(client, wrapDecoder(readDecoder, buffer, offset));
             case LoginDecoder.TEMPLATE_ID -> onLogin(client, buffer, offset, length);
+            case AbsenceDecoder.TEMPLATE_ID -> {
+                client.absenceMs =
+                        wrapDecoder(new AbsenceDecoder(), buffer, offset).durationMs();
+                ProtocolException.checkField("durationMs", client.absenceMs, 0, Integer.MAX_VALUE);
+            }
             case SubscribeDecoder.TEMPLATE_ID ->
                 services.subscriptions().onSubscribe(client, wrapDecoder(subscribeDecoder, buffer, offset));
             case UnsubscribeDecoder.TEMPLATE_ID ->

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsEncoder;
@@ -138,7 +139,7 @@ final class InputSender {
     private void sendFrame(OperatorLink leader, long endPosition, long nowNs) {
         int frameLength = firstInputOffset;
         while (sendPosition < endPosition) {
-            if (queue.getState(sendPosition) != InputQueue.DONE) {
+            if (queue.getState(sendPosition) != InputQueue.DONE && isSupported(leader, sendPosition)) {
                 boolean isTimed = isUncleanDisconnect(sendPosition) && leader.acceptsTimedDisconnects();
                 int messageLength = isTimed ? TIMED_DISCONNECT_BYTES : queue.getMessageLength(sendPosition);
                 int messageOffset = frameLength + MessageList.LENGTH_BYTES;
@@ -167,6 +168,12 @@ final class InputSender {
             frame.putInt(inputsEncoder.limit(), frameLength - LIST_OFFSET, ByteOrder.LITTLE_ENDIAN);
             leader.send(frame, frameLength);
         }
+    }
+
+    private boolean isSupported(OperatorLink leader, long position) {
+        return leader.acceptsAbsences()
+                || Messages.getTemplateId(queue.getBuffer(), queue.getMessageOffset(position))
+                        != AbsenceInputDecoder.TEMPLATE_ID;
     }
 
     /** If it returns true, {@link #disconnectDecoder} reads the entry. */

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputEncoder;
 import com.lucerna.exchange.protocol.sbe.AccountChangedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
@@ -90,6 +91,7 @@ final class SessionService {
                                 .begin(helloEncoder)
                                 .gatewayIndex(gateway.getIndex())
                                 .historyId(gateway.getHistory().historyId())
+                                .acceptsAbsence(Flag.YES)
                                 .putChallenge(challenge, 0, challenge.length));
     }
 
@@ -141,10 +143,23 @@ final class SessionService {
                 .cancelOnDisconnect(login.cancelOnDisconnect())
                 .connectionNumber(login.connectionNumber())
                 .loginId(loginId);
+        if (client.absenceMs > 0) {
+            logAbsence(login, client.absenceMs);
+        }
         logLogin(client, LoginKind.INITIAL);
         loginIdsByAge.add(loginId);
         client.state = ClientConnection.State.LOGGING_IN;
         client.challenge = null;
+    }
+
+    private void logAbsence(LoginDecoder login, int durationMs) {
+        AbsenceInputEncoder absence = parts.queue()
+                .begin(new AbsenceInputEncoder())
+                .keyId(login.keyId())
+                .slot(login.slot())
+                .connectionNumber(login.connectionNumber())
+                .durationMs(durationMs);
+        parts.queue().commit(absence, InputQueue.AWAITING_BARRIER, 0, parts.getTimeNs());
     }
 
     /** Repeats the connection's login, which the engine accepts without a change only while the session still stands. */

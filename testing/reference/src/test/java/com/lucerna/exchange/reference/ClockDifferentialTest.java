@@ -84,7 +84,7 @@ final class ClockDifferentialTest {
                     LoginOutputDecoder login = driver.logInKey(accountId, true);
                     if (index % 3 == 0) {
                         EncodedMessage lateDisconnect = Inputs.encodeTimedDisconnect(
-                                login.sessionId(), login.connectionId(), driver.getTimeMs() - 500L * (index % 5));
+                                login.sessionId(), login.connectionId(), driver.getSteadyTimeMs() - 500L * (index % 5));
                         stepMs = advanceClocks(driver, draws, stepMs, 4_000);
                         login = driver.logInKey(accountId, true);
                         driver.executeInputs(
@@ -98,7 +98,7 @@ final class ClockDifferentialTest {
                                     : Inputs.encodeTimedDisconnect(
                                             login.sessionId(),
                                             login.connectionId(),
-                                            driver.getTimeMs() + 1_000L * (index % 7 - 3)));
+                                            driver.getSteadyTimeMs() + 1_000L * (index % 7 - 3)));
                     stepMs = advanceClocks(driver, draws, stepMs, 4_000);
                     driver.logInKey(accountId, false);
                 }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.reference.driver.Inputs;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,9 +24,18 @@ final class GatewayOutageScenarioTest extends ScenarioSupport {
 
     /** The leader reports the loss after its timeout, and a gateway reports it when it starts. */
     @ParameterizedTest
-    @CsvSource({"5000, 10000", "5000, 40000", "15000, 0", "1000, 4000"})
-    void solventAccountHas30SecondsAfterAnOutageOfTheGateways(long beforeLossMs, long afterLossMs) {
-        loseGateways(beforeLossMs, afterLossMs);
+    @CsvSource({
+        "4, 5000, 10000",
+        "4, 5000, 40000",
+        "4, 15000, 0",
+        "4, 1000, 4000",
+        "5, 5000, 10000",
+        "5, 5000, 40000",
+        "5, 15000, 0",
+        "5, 1000, 4000"
+    })
+    void solventAccountHas30SecondsAfterAnOutageOfTheGateways(int rulesVersion, long beforeLossMs, long afterLossMs) {
+        loseGateways(rulesVersion, beforeLossMs, afterLossMs);
         reportPrice(1, 86);
         driver.advanceTimeWithoutOutage(29_999);
         assertThat(getPositionLots(A)).isEqualTo(100);
@@ -34,9 +44,10 @@ final class GatewayOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isZero();
     }
 
-    @Test
-    void briefOutageStartsNoGracePeriod() {
-        loseGateways(1_000, 3_999);
+    @ParameterizedTest
+    @CsvSource({"4", "5"})
+    void briefOutageStartsNoGracePeriod(int rulesVersion) {
+        loseGateways(rulesVersion, 1_000, 3_999);
         driver.advanceTimeWithoutOutage(6_000);
         assertLiquidatedAtOnce();
     }
@@ -46,6 +57,15 @@ final class GatewayOutageScenarioTest extends ScenarioSupport {
         driver.advanceTimeWithoutOutage(6_000);
         driver.executeInputs(Inputs.encodeShardLost(1));
         driver.advanceTimeWithoutOutage(6_000);
+        assertLiquidatedAtOnce();
+    }
+
+    @Test
+    void lossOfTheLastSessionStartsNoGracePeriodWhileTheServiceLeaseIsLive() {
+        driver.advanceTimeWithoutOutage(6_000);
+        driver.executeInputs(Inputs.encodeShardLost(0));
+        driver.advanceTimeWithoutOutage(6_000);
+        driver.logInKey(ORACLE, false);
         assertLiquidatedAtOnce();
     }
 
@@ -88,10 +108,22 @@ final class GatewayOutageScenarioTest extends ScenarioSupport {
         }
     }
 
-    private void loseGateways(long beforeLossMs, long afterLossMs) {
-        driver.advanceTimeWithoutOutage(beforeLossMs);
-        driver.executeInputs(Inputs.encodeShardLost(0));
-        driver.advanceTimeWithoutOutage(afterLossMs);
+    /** From rules version 5, only the expired service lease shows the outage. */
+    private void loseGateways(int rulesVersion, long beforeLossMs, long afterLossMs) {
+        executor.setRulesVersion(rulesVersion);
+        if (rulesVersion == RulesVersion.V4) {
+            driver.logInKey(ORACLE, false);
+            driver.advanceTimeWithoutOutage(beforeLossMs);
+            driver.executeInputs(Inputs.encodeShardLost(0));
+            driver.advanceTimeWithoutOutage(afterLossMs);
+        } else {
+            long endTimeMs = driver.getTimeMs() + beforeLossMs + afterLossMs;
+            driver.advanceTimeWithoutOutage(700);
+            reportOutage(0, 700, beforeLossMs - 700);
+            driver.executeInputs(Inputs.encodeOutage((int) beforeLossMs), Inputs.encodeShardLost(0));
+            reportOutage(0, (int) beforeLossMs, afterLossMs - 100);
+            driver.setTimeMs(endTimeMs);
+        }
         driver.logInKey(ORACLE, false);
     }
 

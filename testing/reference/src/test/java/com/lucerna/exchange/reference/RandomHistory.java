@@ -270,6 +270,12 @@ final class RandomHistory {
             return draws.pickElement(sentInputs.subList(Math.max(0, sentInputs.size() - 30), sentInputs.size()));
         } else if (choice < 49) {
             return Inputs.encodeSource(draws.pickOne(0, 1, 65_535));
+        } else if (choice == 51 && hasExtendedInputs && position % 4 == 0) {
+            return Inputs.encodeAbsence(
+                    client.keyId,
+                    client.slot,
+                    client.connectionNumber + position % 3,
+                    clockDraws.distortInt(clockDraws.pickOne(1_749, 1_750, 60_000)));
         } else if (choice < 52) {
             return encodeLogin(client);
         } else if (choice < 54 && hasExtendedInputs && clockDraws.drawChance(0.5)) {

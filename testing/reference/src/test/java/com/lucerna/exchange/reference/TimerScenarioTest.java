@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -68,6 +69,15 @@ final class TimerScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void stepOfTheWallClocksDoesNotCountTowardTheDelayOfADisconnect() {
+        EncodedMessage disconnect = placeBidAndEncodeDisconnect(0);
+        EncodedMessage steadyTime = Inputs.encodeSteadyTime(driver.getTimeMs() + 100);
+        driver.setTimeMs(driver.getTimeMs() + 4_000);
+        driver.executeInputs(steadyTime, disconnect);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+    }
+
+    @Test
     void overdueDisconnectCancelsAfterALoginThatOvertookIt() {
         EncodedMessage disconnect = placeBidAndEncodeDisconnect(0);
         driver.setTimeMs(driver.getTimeMs() + 12_000);
@@ -104,6 +114,40 @@ final class TimerScenarioTest extends ScenarioSupport {
         assertThat(describeBook()).isEqualTo("1@100 |");
         driver.advanceTime(1);
         assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1749, 1@100 |", "false, 1750, |", "true, 1749, 1@100 |", "true, 1750, |"})
+    void reportedAbsenceBeyondTheGracePeriodCancelsBeforeItsLogin(
+            boolean isShardLost, int durationMs, String expectedBook) {
+        placeBidAndEncodeDisconnect(0);
+        driver.executeInputs(
+                Inputs.encodeShardLost(isShardLost ? 0 : 1),
+                Inputs.encodeAbsence(A, 0, 1_000, durationMs),
+                Inputs.encodeLogin(A, 0, true, 1_000, 1_000));
+        driver.advanceTime(1_000);
+        assertThat(describeBook()).isEqualTo(expectedBook);
+    }
+
+    @Test
+    void absenceCancelsNothingIfItIsStaleOrNamesNoSessionWithCancelOnDisconnect() {
+        createAmpleTraders(A);
+        long connectionNumber = driver.logInKey(A, 1, true).connectionNumber();
+        LoginOutputDecoder loggedOut = driver.logInKey(A, 2, true);
+        driver.executeInputs(Inputs.encodeDisconnect(loggedOut.sessionId(), loggedOut.connectionId(), true));
+        driver.logInKey(A, 3, false);
+        placeOrder(A, Side.BUY, 1, 100);
+
+        driver.executeInputs(
+                Inputs.encodeAbsence(A, 1, connectionNumber, 9_000),
+                Inputs.encodeAbsence(A, 2, 1_000, 9_000),
+                Inputs.encodeAbsence(A, 3, 1_000, 9_000),
+                Inputs.encodeAbsence(A, 4, 1_000, 9_000),
+                Inputs.encodeAbsence(-1, 1, 1_000, 9_000));
+        executor.setRulesVersion(RulesVersion.V4);
+        driver.executeInputs(Inputs.encodeAbsence(A, 1, 1_000, 9_000));
+        driver.advanceTime(1_000);
+        assertThat(describeBook()).isEqualTo("1@100 |");
     }
 
     private EncodedMessage placeBidAndEncodeDisconnect(long offsetMs) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.client.connection;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AbsenceEncoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
 import com.lucerna.exchange.protocol.sbe.CutOffDecoder;
@@ -48,6 +49,8 @@ public final class GatewayConnector implements LinkListener {
      */
     private static final long TAKEOVER_MARGIN = 1_000_000;
 
+    private static final long NOT_ABSENT = Long.MAX_VALUE;
+
     /** The session that a connector serves. */
     public interface Session {
         boolean hasLoggedIn();
@@ -86,6 +89,9 @@ public final class GatewayConnector implements LinkListener {
 
     /** How often a parallel attempt has replaced the candidate. Each doubles their delay, so a slow gateway gets its turn. */
     private int replacementCount;
+
+    /** Since when the session has known that it has no connection. */
+    private long absenceStartMs = NOT_ABSENT;
 
     private long deadlineMs;
     private long connectionNumber;
@@ -249,6 +255,7 @@ public final class GatewayConnector implements LinkListener {
         closeCandidate();
         Link link = established;
         established = null;
+        absenceStartMs = NOT_ABSENT;
         return link;
     }
 
@@ -336,8 +343,13 @@ public final class GatewayConnector implements LinkListener {
             established = null;
             link.close();
             startConnecting();
-            session.handleDisconnect(reason);
+            reportDisconnect(reason);
         }
+    }
+
+    private void reportDisconnect(String reason) {
+        absenceStartMs = Math.min(absenceStartMs, context.getNowMs());
+        session.handleDisconnect(reason);
     }
 
     private void startAttempt() {
@@ -371,7 +383,7 @@ public final class GatewayConnector implements LinkListener {
             deadlineMs = context.getNowMs() + context.random.nextInt(backoffMs / 2, backoffMs);
         }
         if (established == null) {
-            session.handleDisconnect("gateway " + address.getHostString() + ":" + address.getPort() + ": " + reason);
+            reportDisconnect("gateway " + address.getHostString() + ":" + address.getPort() + ": " + reason);
         }
     }
 
@@ -452,6 +464,7 @@ public final class GatewayConnector implements LinkListener {
         connectionNumber = session.hasLoggedIn()
                 ? connectionNumber + 1
                 : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(context.epochClock.time()));
+        sendAbsence(link, hello);
         byte[] challenge = new byte[HelloDecoder.challengeLength()];
         hello.getChallenge(challenge, 0, challenge.length);
         LoginEncoder login = context.codecs
@@ -466,6 +479,18 @@ public final class GatewayConnector implements LinkListener {
         context.codecs.sendMessage(link, login);
         link.flush();
         isLoginSent = true;
+    }
+
+    /** The previous gateway may be unable to report the disconnect. */
+    private void sendAbsence(Link link, HelloDecoder hello) {
+        if (absenceStartMs != NOT_ABSENT
+                && options.cancelOnDisconnect()
+                && session.hasLoggedIn()
+                && hello.acceptsAbsence() == Flag.YES) {
+            int durationMs = Math.clamp(context.getNowMs() - absenceStartMs, 0, Integer.MAX_VALUE);
+            context.codecs.sendMessage(
+                    link, context.codecs.writer.begin(new AbsenceEncoder()).durationMs(durationMs));
+        }
     }
 
     private void handleLoginReply(Link link, LoginReplyDecoder reply) {

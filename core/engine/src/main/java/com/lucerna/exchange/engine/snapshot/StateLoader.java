@@ -180,7 +180,9 @@ public final class StateLoader implements AutoCloseable {
         buffer.checkField(
                 key != NO_RECORD && sessionId == state.sessions.getSessionCount() + 1, "sessionId", sessionId);
         long session = state.sessions.createSession(key, SessionRecord.SLOT.get(source));
-        state.sessions.setConnected(session, SessionRecord.IS_CONNECTED.get(source) != 0);
+        if (SessionRecord.IS_CONNECTED.get(source) != 0) {
+            state.sessions.setConnected(session, SessionRecord.SHARD_ID.get(source));
+        }
         SessionRecord.CODEC.copyFields(source, session);
         if (SessionRecord.IS_TIMER_ARMED.get(source) != 0) {
             state.timers.armDisconnectTimer(session, SessionRecord.TIMER_DEADLINE_MS.get(source));

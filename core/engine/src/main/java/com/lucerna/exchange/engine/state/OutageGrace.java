@@ -11,12 +11,10 @@ public final class OutageGrace {
 
     /** Starts or ends the grace period for a batch at {@code steadyMs}, before the state takes that time. */
     static void updateGrace(ExchangeState state, long steadyMs, long elapsedMs) {
-        if (state.getRules().detectsServiceOutages() && GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.get(state.global) == 0) {
-            GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.set(state.global, steadyMs);
-        }
+        boolean areGatewaysLost = LegacyGatewayLoss.beginBatch(state, steadyMs);
         long servedTimeMs = GlobalRecord.SERVED_TIME_MS.get(state.global);
         long outageMs = servedTimeMs == 0 ? elapsedMs : steadyMs - servedTimeMs;
-        if ((outageMs >= MIN_OUTAGE_MS && state.getNowMs() > 0) || isGatewayOutage(state, steadyMs)) {
+        if ((outageMs >= MIN_OUTAGE_MS && state.getNowMs() > 0) || areGatewaysLost) {
             GlobalRecord.GRACE_END_TIME_MS.set(state.global, steadyMs + GRACE_MS);
         } else if (isActive(state) && steadyMs >= GlobalRecord.GRACE_END_TIME_MS.get(state.global)) {
             GlobalRecord.GRACE_END_TIME_MS.set(state.global, 0);
@@ -44,32 +42,7 @@ public final class OutageGrace {
         }
     }
 
-    /** Must precede each login and each list of requests, which show that a gateway works. */
-    public static void recordClientInput(ExchangeState state) {
-        if (state.getRules().detectsServiceOutages()) {
-            GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.set(state.global, state.getSteadyMs());
-            GlobalRecord.ARE_GATEWAYS_LOST.set(state.global, 0);
-        }
-    }
-
-    /** Must follow the loss of a shard. Each gateway reports one when it starts, so it counts only if positions exist. */
-    public static void recordShardLoss(ExchangeState state) {
-        if (state.getRules().detectsServiceOutages()
-                && !state.sessions.hasConnectedSession()
-                && hasOpenInterest(state)) {
-            GlobalRecord.ARE_GATEWAYS_LOST.set(state.global, 1);
-            if (isGatewayOutage(state, state.getSteadyMs())) {
-                GlobalRecord.GRACE_END_TIME_MS.set(state.global, state.getSteadyMs() + GRACE_MS);
-            }
-        }
-    }
-
-    private static boolean isGatewayOutage(ExchangeState state, long steadyMs) {
-        return GlobalRecord.ARE_GATEWAYS_LOST.get(state.global) != 0
-                && steadyMs - GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.get(state.global) >= MIN_OUTAGE_MS;
-    }
-
-    private static boolean hasOpenInterest(ExchangeState state) {
+    static boolean hasOpenInterest(ExchangeState state) {
         for (Market market : state.markets.getListedMarkets()) {
             if (MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0) {
                 return true;

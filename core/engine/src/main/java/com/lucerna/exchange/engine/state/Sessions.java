@@ -6,6 +6,8 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 
 /** API keys and their sessions. */
 public final class Sessions {
@@ -14,9 +16,11 @@ public final class Sessions {
     public final Table table;
     public final StoredResults results;
 
+    /** Derived: the ids of the connected sessions. No set is empty. */
+    private final Int2ObjectHashMap<IntHashSet> connectedIdsByShard = new Int2ObjectHashMap<>();
+
     private final long sessionsAddress;
     private int keyCount;
-    private int connectedCount;
 
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
@@ -61,13 +65,33 @@ public final class Sessions {
     }
 
     public boolean hasConnectedSession() {
-        return connectedCount > 0;
+        return !connectedIdsByShard.isEmpty();
     }
 
-    /** Marks a writable session as connected or not. */
-    public void setConnected(long session, boolean isConnected) {
-        connectedCount += (isConnected ? 1 : 0) - SessionRecord.IS_CONNECTED.get(session);
-        SessionRecord.IS_CONNECTED.set(session, isConnected ? 1 : 0);
+    /** Moves a writable session to {@code shardId}. */
+    public void setConnected(long session, int shardId) {
+        setDisconnected(session);
+        SessionRecord.IS_CONNECTED.set(session, 1);
+        SessionRecord.SHARD_ID.set(session, shardId);
+        connectedIdsByShard.computeIfAbsent(shardId, _ -> new IntHashSet()).add(SessionRecord.SESSION_ID.get(session));
+    }
+
+    /** The session must be writable. */
+    public void setDisconnected(long session) {
+        int shardId = SessionRecord.SHARD_ID.get(session);
+        IntHashSet sessionIds = connectedIdsByShard.get(shardId);
+        if (sessionIds != null && sessionIds.remove(SessionRecord.SESSION_ID.get(session)) && sessionIds.isEmpty()) {
+            connectedIdsByShard.remove(shardId);
+        }
+        SessionRecord.IS_CONNECTED.set(session, 0);
+    }
+
+    /** Returns the ids of the sessions that are connected on {@code shardId}, in ascending order. */
+    public int[] listConnectedIds(int shardId) {
+        IntHashSet sessionIds = connectedIdsByShard.get(shardId);
+        return sessionIds == null
+                ? new int[0]
+                : sessionIds.stream().mapToInt(Integer::intValue).sorted().toArray();
     }
 
     public long findSession(int sessionId) {

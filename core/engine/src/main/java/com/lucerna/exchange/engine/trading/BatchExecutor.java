@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.LegacyGatewayLoss;
 import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.market.Funding;
@@ -18,6 +19,7 @@ import com.lucerna.exchange.engine.trading.risk.RiskScan;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
@@ -48,6 +50,7 @@ public final class BatchExecutor {
     private final SourceInputDecoder source = new SourceInputDecoder();
     private final LoginInputDecoder login = new LoginInputDecoder();
     private final DisconnectInputDecoder disconnect = new DisconnectInputDecoder();
+    private final AbsenceInputDecoder absence = new AbsenceInputDecoder();
     private final DepositInputDecoder deposit = new DepositInputDecoder();
     private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
     private final TimedShardLostInputDecoder timedShardLost = new TimedShardLostInputDecoder();
@@ -194,19 +197,23 @@ public final class BatchExecutor {
     private void executeInput(long message) {
         switch (classifyInput(message)) {
             case RequestsInputDecoder.TEMPLATE_ID -> {
-                OutageGrace.recordClientInput(state);
+                LegacyGatewayLoss.recordClientInput(state);
                 sequencer.handleRequests(message, shardId);
             }
             case SourceInputDecoder.TEMPLATE_ID ->
                 shardId = context.input.wrapDecoder(source, message).shardId();
             case LoginInputDecoder.TEMPLATE_ID -> {
-                OutageGrace.recordClientInput(state);
+                LegacyGatewayLoss.recordClientInput(state);
                 connections.logIn(context.input.wrapDecoder(login, message), shardId);
             }
             case DisconnectInputDecoder.TEMPLATE_ID ->
                 connections.disconnectSession(context.input.wrapDecoder(disconnect, message));
             case TimedDisconnectInputDecoder.TEMPLATE_ID -> {
                 connections.disconnectSession(context.input.wrapDecoder(timedDisconnect, message));
+                massCancels.fireDueTimers();
+            }
+            case AbsenceInputDecoder.TEMPLATE_ID -> {
+                connections.recordAbsence(context.input.wrapDecoder(absence, message));
                 massCancels.fireDueTimers();
             }
             case OutageInputDecoder.TEMPLATE_ID ->
@@ -220,13 +227,13 @@ public final class BatchExecutor {
             case ShardLostInputDecoder.TEMPLATE_ID -> {
                 connections.endSessionsOfShard(
                         context.input.wrapDecoder(shardLost, message).shardId(), 0);
-                OutageGrace.recordShardLoss(state);
+                LegacyGatewayLoss.recordShardLoss(state);
             }
             case TimedShardLostInputDecoder.TEMPLATE_ID -> {
                 context.input.wrapDecoder(timedShardLost, message);
                 connections.endSessionsOfShard(timedShardLost.shardId(), Math.max(0, timedShardLost.elapsedMs()));
                 massCancels.fireDueTimers();
-                OutageGrace.recordShardLoss(state);
+                LegacyGatewayLoss.recordShardLoss(state);
             }
             default -> {}
         }

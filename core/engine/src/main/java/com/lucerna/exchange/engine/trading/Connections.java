@@ -14,6 +14,7 @@ import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
@@ -91,7 +92,8 @@ final class Connections {
 
     /** The timer may be due afterwards. */
     void disconnectSession(TimedDisconnectInputDecoder disconnect) {
-        long delayMs = RuleClocks.getLatestMs(state.global) - Math.max(0, disconnect.timeMs());
+        long nowMs = state.getRules().logsSteadyTime() ? state.getSteadyMs() : RuleClocks.getLatestMs(state.global);
+        long delayMs = nowMs - Math.max(0, disconnect.timeMs());
         // The leader may have set the time before a step of the clocks.
         long stepMs = delayMs > TOLERATED_DISCONNECT_DELAY_MS ? state.unconfirmedStep.findStepWithin(delayMs) : 0;
         long usedGraceMs = delayMs - stepMs - TOLERATED_DISCONNECT_DELAY_MS;
@@ -128,13 +130,28 @@ final class Connections {
         sessions.setSupersession(session, 0, 0);
     }
 
+    /**
+     * Makes the disconnect timer due if the client itself reports an absence beyond the grace period, which a silent gateway
+     * cannot. The login that follows makes every later copy of the input stale.
+     */
+    void recordAbsence(AbsenceInputDecoder absence) {
+        long key = sessions.findKey(absence.keyId());
+        long session = key == NO_RECORD ? NO_RECORD : sessions.findSessionOfKey(key, absence.slot());
+        if (session != NO_RECORD
+                && absence.connectionNumber() > SessionRecord.CONNECTION_NUMBER.get(session)
+                && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0
+                && (isConnected(session) || SessionRecord.IS_TIMER_ARMED.get(session) != 0)
+                && absence.durationMs() - TOLERATED_DISCONNECT_DELAY_MS
+                        >= GlobalRecord.DISCONNECT_GRACE_MS.get(state.global)) {
+            state.timers.disarmDisconnectTimer(session);
+            state.timers.armDisconnectTimer(session, state.getSteadyMs());
+        }
+    }
+
     /** With a positive {@code usedGraceMs}, timers may be due afterwards. */
     void endSessionsOfShard(int shardId, long usedGraceMs) {
-        for (int sessionId = 1; sessionId <= sessions.getSessionCount(); sessionId++) {
-            long session = sessions.table.getRecord(sessionId);
-            if (SessionRecord.SHARD_ID.get(session) == shardId) {
-                endSession(session, SessionEndReason.GATEWAY_LOST, usedGraceMs);
-            }
+        for (int sessionId : sessions.listConnectedIds(shardId)) {
+            endSession(sessions.findSession(sessionId), SessionEndReason.GATEWAY_LOST, usedGraceMs);
         }
     }
 
@@ -161,8 +178,7 @@ final class Connections {
         SessionRecord.CONNECTION_ID.add(session, 1);
         SessionRecord.CONNECTION_NUMBER.set(session, login.connectionNumber());
         SessionRecord.LOGIN_ID.set(session, login.loginId());
-        sessions.setConnected(session, true);
-        SessionRecord.SHARD_ID.set(session, shardId);
+        sessions.setConnected(session, shardId);
         SessionRecord.CANCEL_ON_DISCONNECT.set(session, login.cancelOnDisconnectRaw());
         acceptLogin(login, shardId, session);
     }
@@ -198,7 +214,7 @@ final class Connections {
 
     private void markDisconnected(long session, boolean isClean, long usedGraceMs) {
         sessions.table.prepareWrite(session);
-        sessions.setConnected(session, false);
+        sessions.setDisconnected(session);
         if (!isClean && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
             state.timers.armDisconnectTimer(
                     session,

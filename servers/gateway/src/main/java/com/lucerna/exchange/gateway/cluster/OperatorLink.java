@@ -38,6 +38,7 @@ public final class OperatorLink {
     public static final long SILENCE_THRESHOLD_NS = MILLISECONDS.toNanos(300);
 
     private static final int TIMED_DISCONNECT_RULES_VERSION = 4;
+    private static final int ABSENCE_RULES_VERSION = 5;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorLink.class);
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
@@ -255,6 +256,10 @@ public final class OperatorLink {
     /** Returns whether the operator's rules know {@code TimedDisconnectInput}. */
     public boolean acceptsTimedDisconnects() {
         return rulesVersion >= TIMED_DISCONNECT_RULES_VERSION;
+    }
+
+    public boolean acceptsAbsences() {
+        return rulesVersion >= ABSENCE_RULES_VERSION;
     }
 
     public long getVerifiedPosition() {

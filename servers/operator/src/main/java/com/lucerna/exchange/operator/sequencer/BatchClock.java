@@ -94,6 +94,14 @@ final class BatchClock {
                 : 0;
     }
 
+    /** On the leader: returns the time from which a disconnect is dated back. While it is unknown, no delay counts. */
+    long readDisconnectTimeMs(ClusterState state) {
+        if (state.getRulesVersion() < RulesVersion.V5) {
+            return readLatestTimeMs(state);
+        }
+        return tryAdvanceTime(state) ? steadyMs : Long.MAX_VALUE / 2;
+    }
+
     /** Returns the log time of the last {@link #tryAdvanceTime}. */
     long getTimeMs() {
         return timeMs;

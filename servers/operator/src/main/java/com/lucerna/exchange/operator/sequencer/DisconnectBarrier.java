@@ -56,7 +56,7 @@ final class DisconnectBarrier {
             deadlineNs = nowNs + TIMEOUT_NS;
             awaitedShardIds.clear();
             for (Shard shard : shards) {
-                if (!shard.isLossLogged) {
+                if (!shard.lease.isExpired()) {
                     awaitedShardIds.add(shard.id);
                 }
             }

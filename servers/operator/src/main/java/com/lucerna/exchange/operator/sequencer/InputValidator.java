@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
@@ -40,6 +41,7 @@ final class InputValidator {
             int namedShardId = switch (input.getTemplateId()) {
                 case RequestsInputDecoder.TEMPLATE_ID,
                         LoginInputDecoder.TEMPLATE_ID,
+                        AbsenceInputDecoder.TEMPLATE_ID,
                         DisconnectInputDecoder.TEMPLATE_ID,
                         TimedDisconnectInputDecoder.TEMPLATE_ID -> shardId;
                 case SourceInputDecoder.TEMPLATE_ID ->

@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
@@ -11,7 +10,6 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
-import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
@@ -66,7 +64,7 @@ public final class OrderPort extends FrameListener {
     private final Runnable archiveLossHandler;
     private final Shard[] shards;
     private final @Nullable Shard[] shardsById;
-    private final ShardWatchdog watchdog;
+    private final GatewayLeases leases;
     private final InputValidator validator = new InputValidator();
     private final DisconnectTimes disconnectTimes = new DisconnectTimes();
     private final FrameWriter writer = new FrameWriter();
@@ -99,12 +97,14 @@ public final class OrderPort extends FrameListener {
         this.abortRequestHandler = abortRequestHandler;
         this.archiveLossHandler = archiveLossHandler;
         List<Integer> shardIds = spec.listShardIds();
-        shards = shardIds.stream().map(Shard::new).toArray(Shard[]::new);
+        shards = shardIds.stream()
+                .map(shardId -> new Shard(shardId, spec.settings().shardTimeoutMs()))
+                .toArray(Shard[]::new);
         shardsById = new Shard[shardIds.getLast() + 1];
         for (Shard shard : shards) {
             shardsById[shard.id] = shard;
         }
-        watchdog = new ShardWatchdog(shards, spec.settings().shardTimeoutMs(), nowNs);
+        leases = new GatewayLeases(shards, sequencer, raft, nowNs);
         status = ServingStatus.createInitial(spec.getGeneration());
         nextStatusNs = nowNs;
     }
@@ -144,17 +144,9 @@ public final class OrderPort extends FrameListener {
         boolean isNewLeader = latest.role() != status.role();
         status = latest;
         nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
-        watchdog.recordProgress(sequencer.getVerifiedAgeNs(nowNs), nowNs);
-        // The time in which this operator did not read does not count as the silence of a shard.
-        watchdog.recordFrames(hasPaused || isReadingPaused, sequencer.isAccepting() || raft.hasLiveLeader(), nowNs);
-        watchdog.recordService(sequencer.isAccepting() && !isNewLeader, latest.admission() != Admission.NONE, nowNs);
-        sequencer.setOutageMs(watchdog.updateOutageMs(nowNs));
-        if (watchdog.needsBatch()) {
-            sequencer.requestBatch();
-        }
+        leases.checkLeases(isNewLeader, !hasPaused && !isReadingPaused, latest.admission(), nowNs);
         for (Shard shard : shards) {
-            checkShard(shard, nowNs);
-            checkExit(shard, !hasPaused && !isNewLeader, nowNs);
+            closeLinkIfUnread(shard);
             if (isNewLeader) {
                 introduceLog(shard);
             }
@@ -163,29 +155,10 @@ public final class OrderPort extends FrameListener {
         }
     }
 
-    private void checkShard(Shard shard, long nowNs) {
-        if (watchdog.isLossDue(shard, nowNs)) {
-            LOG.warn("Disconnecting the sessions of the silent gateway shardId={}", shard.id);
-            shard.isLossLogged = true;
-            shard.closeLink();
-            shard.closeControlLink();
-            sequencer.offerShardLoss(shard.id);
-        }
+    private void closeLinkIfUnread(Shard shard) {
         if (shard.link != null && shard.link.getQueuedBytes() > spec.settings().maxLinkQueueBytes()) {
             LOG.warn("Closing the link of gateway shardId={}, which does not read its outputs", shard.id);
             shard.closeLink();
-        }
-    }
-
-    private void checkExit(Shard shard, boolean isCheckContinuous, long nowNs) {
-        boolean wasServing = isCheckContinuous
-                && sequencer.getRulesVersion() >= RulesVersion.V4
-                && status.admission() != Admission.NONE;
-        long downTimeMs = shard.exitDetector.pollDownTimeMs(wasServing, nowNs);
-        if (downTimeMs > 0) {
-            LOG.info("Disconnecting the sessions of the stopped gateway shardId={}", shard.id);
-            shard.isLossLogged = true;
-            sequencer.offerShardExit(shard.id, downTimeMs);
         }
     }
 
@@ -320,7 +293,7 @@ public final class OrderPort extends FrameListener {
                     getOwnShard(link, frame.decode(new ControlHelloDecoder()).shardId());
             shard.closeControlLink();
             shard.controlLink = link;
-            shard.exitDetector.setControlLinkClosed(false);
+            shard.lease.setControlLinkClosed(false);
             link.setAttachment(shard);
         } else {
             throw frame.createUnexpectedError();
@@ -364,7 +337,7 @@ public final class OrderPort extends FrameListener {
     private void attachShard(Link link, Shard shard) {
         shard.closeLink();
         shard.link = link;
-        shard.exitDetector.recordOpen();
+        shard.lease.recordOrderLinkOpen();
         shard.isDiskUnproven = false;
         shard.reach = gateways.openConnection();
         shard.isHeard = true;
@@ -431,7 +404,7 @@ public final class OrderPort extends FrameListener {
             case CommitProofDecoder.TEMPLATE_ID -> handoffFrameHandler.accept(frame);
             case ProbeReplyDecoder.TEMPLATE_ID -> {
                 reach.recordReply(frame.decode(probeDecoder).probeId(), probeDecoder.unusableMask());
-                shard.exitDetector.recordProbeReply(probeDecoder.probeId(), probeDecoder.isDiskStalled() == Flag.YES);
+                shard.lease.recordProbeReply(probeDecoder.probeId(), probeDecoder.isDiskStalled() == Flag.YES);
                 shard.isDiskUnproven = probeDecoder.isDiskUnproven() == Flag.YES;
             }
             case ShardHelloDecoder.TEMPLATE_ID -> {}
@@ -444,17 +417,17 @@ public final class OrderPort extends FrameListener {
                 frame.getBuffer(),
                 frame.getDataOffset(Integer.BYTES),
                 frame.getDataLength(Integer.BYTES),
-                sequencer.getLatestTimeMs());
+                sequencer.getDisconnectTimeMs());
     }
 
     @Override
     public void onClose(Link link, String reason) {
         if (link.getAttachment() instanceof Shard shard && link.equals(shard.link)) {
             LOG.info("Gateway shardId={} disconnected: {}", shard.id, reason);
-            shard.exitDetector.recordClose();
+            shard.lease.recordOrderLinkClose();
             shard.closeLink();
         } else if (link.getAttachment() instanceof Shard shard && link.equals(shard.controlLink)) {
-            shard.exitDetector.setControlLinkClosed(true);
+            shard.lease.setControlLinkClosed(true);
             shard.closeControlLink();
         }
     }

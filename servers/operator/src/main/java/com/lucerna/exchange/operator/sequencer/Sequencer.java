@@ -152,21 +152,20 @@ public final class Sequencer {
         }
     }
 
-    void offerShardExit(int shardId, long elapsedMs) {
-        ownInputs.end(ownInputs
-                .begin(new TimedShardLostInputEncoder())
-                .shardId(shardId)
-                .elapsedMs((int) elapsedMs));
-        queueOwnInputs();
-    }
-
     /** Returns false if the read cannot be answered here. */
     boolean offerRead(Link link, LinkQueryDecoder request, Frame frame) {
         return isAccepting && reads.addRead(link, request, frame, inputs.getAddedBytes());
     }
 
-    void offerShardLoss(int shardId) {
-        ownInputs.end(ownInputs.begin(new ShardLostInputEncoder()).shardId(shardId));
+    /** Logs the expiry of a shard's lease. Its clients' connections are known to have ended {@code elapsedMs} ago. */
+    void offerShardLoss(int shardId, long elapsedMs) {
+        ownInputs.end(
+                getRulesVersion() >= RulesVersion.V4
+                        ? ownInputs
+                                .begin(new TimedShardLostInputEncoder())
+                                .shardId(shardId)
+                                .elapsedMs((int) elapsedMs)
+                        : ownInputs.begin(new ShardLostInputEncoder()).shardId(shardId));
         queueOwnInputs();
     }
 
@@ -178,6 +177,10 @@ public final class Sequencer {
     /** Makes a batch due even if no input waits. */
     void requestBatch() {
         isBatchRequested = true;
+    }
+
+    long getStallNs(long nowNs) {
+        return appender.getStallNs(nowNs);
     }
 
     long getVerifiedAgeNs(long nowNs) {
@@ -328,6 +331,11 @@ public final class Sequencer {
     long getLatestTimeMs() {
         ClusterState state = isAccepting ? appender.getProjectedState() : replica.getSubmittedState();
         return clock.readLatestTimeMs(state);
+    }
+
+    /** See {@link BatchClock#readDisconnectTimeMs}. */
+    long getDisconnectTimeMs() {
+        return isAccepting ? clock.readDisconnectTimeMs(appender.getProjectedState()) : 0;
     }
 
     /** See {@link BatchClock#readRequestTimeMs}. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
     final int id;
     final DataFrameBuilder<OutputsEncoder> outputs = new DataFrameBuilder<>(new OutputsEncoder());
-    final ShardExitDetector exitDetector = new ShardExitDetector();
+    final ShardLease lease;
 
     @Nullable
     Link link;
@@ -26,16 +26,17 @@ final class Shard {
     /** Set by each frame, and cleared by the periodic check for silence. */
     boolean isHeard;
 
-    /** The time since its last frame in which this operator knew a leader. */
-    long silenceNs;
-
-    boolean isLossLogged;
-
     /** From its last probe reply. Such a shard is heard, but may be unable to answer any client. */
     boolean isDiskUnproven;
 
-    Shard(int id) {
+    Shard(int id, long leaseDurationMs) {
         this.id = id;
+        lease = new ShardLease(leaseDurationMs);
+    }
+
+    /** A shard that receives nothing, or cannot sync its disk, still sends frames but answers no client. */
+    boolean isServing(long nowNs) {
+        return isHeard && !isDiskUnproven && (reach == null || reach.isReceiving(nowNs));
     }
 
     void closeControlLink() {

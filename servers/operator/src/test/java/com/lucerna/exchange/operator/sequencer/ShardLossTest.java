@@ -9,7 +9,8 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
-import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
+import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -23,6 +24,8 @@ class ShardLossTest {
     private final LeaderFixture fixture = new LeaderFixture();
 
     private boolean isLossLogged;
+    private boolean isLastBatchMarked;
+    private int batchCount;
 
     @Test
     void logsTheLossOfASilentShard() {
@@ -71,16 +74,14 @@ class ShardLossTest {
 
     @Test
     void outageEndsOnlyWhenAShardIsHeardAndTheLogAdvances() {
-        var shard = new Shard(0);
-        var watchdog = new ShardWatchdog(new Shard[] {shard}, 5_000, 0);
+        ServiceLease lease = createLeaseRenewedAtZero();
         long stepNs = TimeUnit.MILLISECONDS.toNanos(STEP_MS);
         for (int step = 1; step <= 40; step++) {
             // The shard returns at step 20, and the log is stalled from step 18 to step 30.
-            shard.isHeard = step >= 20;
-            watchdog.recordProgress(step >= 18 && step < 30 ? (step - 17) * stepNs + 1 : 0, step * stepNs);
-            watchdog.recordFrames(false, true, step * stepNs);
-            watchdog.recordService(true, true, step * stepNs);
-            assertThat(watchdog.updateOutageMs(step * stepNs) > 0)
+            boolean isHeard = step >= 20;
+            long verifiedAgeNs = step >= 18 && step < 30 ? (step - 17) * stepNs + 1 : 0;
+            lease.advanceTime(/* isAdmitting= */ true, isHeard, verifiedAgeNs, step * stepNs);
+            assertThat(lease.getOutageMs(step * stepNs) > 0)
                     .as("outage at step=%d", step)
                     .isEqualTo(step > 14 && step < 30);
         }
@@ -88,17 +89,15 @@ class ShardLossTest {
 
     @Test
     void outageContinuesIfTheShardFallsSilentJustBeforeTheLogAdvances() {
-        var shard = new Shard(0);
-        var watchdog = new ShardWatchdog(new Shard[] {shard}, 5_000, 0);
+        ServiceLease lease = createLeaseRenewedAtZero();
         long stepNs = TimeUnit.MILLISECONDS.toNanos(STEP_MS);
         for (int step = 1; step <= 160; step++) {
             // The log is stalled through step 80, and the shard is silent from step 79.
-            shard.isHeard = step < 79;
-            watchdog.recordProgress(step <= 80 ? step * stepNs + 1 : 0, step * stepNs);
-            watchdog.recordFrames(false, true, step * stepNs);
-            watchdog.recordService(true, step <= 14 || step > 80, step * stepNs);
+            boolean isHeard = step < 79;
+            long verifiedAgeNs = step <= 80 ? step * stepNs + 1 : 0;
+            lease.advanceTime(/* isAdmitting= */ step <= 14 || step > 80, isHeard, verifiedAgeNs, step * stepNs);
 
-            assertThat(watchdog.updateOutageMs(step * stepNs) > 0)
+            assertThat(lease.getOutageMs(step * stepNs) > 0)
                     .as("outage at step=%d", step)
                     .isEqualTo(step > 14);
         }
@@ -107,15 +106,13 @@ class ShardLossTest {
     /** The last frame and the first progress fall between the same two checks, in an unknown order. */
     @Test
     void outageContinuesIfTheFaultsOverlapByLessThanOneCheck() {
-        var shard = new Shard(0);
-        var watchdog = new ShardWatchdog(new Shard[] {shard}, 5_000, 0);
+        ServiceLease lease = createLeaseRenewedAtZero();
         long stepNs = TimeUnit.MILLISECONDS.toNanos(STEP_MS);
         for (int step = 1; step <= 160; step++) {
-            shard.isHeard = step <= 81;
-            watchdog.recordProgress(step <= 80 ? step * stepNs + 1 : 0, step * stepNs);
-            watchdog.recordFrames(false, true, step * stepNs);
-            watchdog.recordService(true, step <= 14 || step > 80, step * stepNs);
-            assertThat(watchdog.updateOutageMs(step * stepNs) > 0)
+            boolean isHeard = step <= 81;
+            long verifiedAgeNs = step <= 80 ? step * stepNs + 1 : 0;
+            lease.advanceTime(/* isAdmitting= */ step <= 14 || step > 80, isHeard, verifiedAgeNs, step * stepNs);
+            assertThat(lease.getOutageMs(step * stepNs) > 0)
                     .as("outage at step=%d", step)
                     .isEqualTo(step > 14);
         }
@@ -126,8 +123,9 @@ class ShardLossTest {
         runWithHeardShard(OperatorRole.FOLLOWER, 4_000, /* isVerifying= */ true);
         runWithSilentShard(OperatorRole.LEADER, STEP_MS);
         for (int index = 0; index < 20; index++) {
+            fixture.sequencer.requestBatch();
             runWithSilentShard(OperatorRole.LEADER, STEP_MS);
-            assertThat(isLastEntryMarked()).as("OutageInput at index=%d", index).isTrue();
+            assertThat(isLastBatchMarked).as("OutageInput at index=%d", index).isTrue();
         }
     }
 
@@ -136,7 +134,7 @@ class ShardLossTest {
         runWithSilentShard(OperatorRole.LEADER, 4_000);
         for (int index = 0; index < 20; index++) {
             runWithHeardShard(OperatorRole.LEADER, STEP_MS, /* isVerifying= */ false);
-            assertThat(isLastEntryMarked()).as("OutageInput at index=%d", index).isTrue();
+            assertThat(isLastBatchMarked).as("OutageInput at index=%d", index).isTrue();
         }
     }
 
@@ -144,11 +142,36 @@ class ShardLossTest {
     void idleLeaderLogsTheEndOfAnOutageWithinTwoChecks() {
         runWithSilentShard(OperatorRole.LEADER, 4_000);
         runWithHeardShard(OperatorRole.LEADER, 2 * STEP_MS, /* isVerifying= */ true);
-        assertThat(isLastEntryMarked()).isFalse();
+        assertThat(isLastBatchMarked).isFalse();
     }
 
-    private boolean isLastEntryMarked() {
-        return hasInput(fixture.getLastEntry(), OutageInputDecoder.TEMPLATE_ID);
+    @Test
+    void timeInWhichTheLogIsStalledDoesNotExpireALease() {
+        runWithSilentShard(OperatorRole.LEADER, 1_000);
+        runChecks(OperatorRole.LEADER, 6_000, /* isShardHeard= */ false, /* isVerifying= */ false);
+        runWithSilentShard(OperatorRole.LEADER, 3_000);
+        assertThat(isLossLogged).isFalse();
+        runWithSilentShard(OperatorRole.LEADER, 1_100);
+        assertThat(isLossLogged).isTrue();
+    }
+
+    @Test
+    void renewalsAddNothingToTheLogOfAnIdleExchange() {
+        runWithHeardShard(OperatorRole.LEADER, 1_000, /* isVerifying= */ true);
+        batchCount = 0;
+        for (int index = 0; index < 20; index++) {
+            runWithHeardShard(OperatorRole.LEADER, 500, /* isVerifying= */ true);
+            assertThat(isLastBatchMarked).as("OutageInput at index=%d", index).isFalse();
+        }
+        assertThat(batchCount).isLessThanOrEqualTo(20);
+    }
+
+    private static ServiceLease createLeaseRenewedAtZero() {
+        var lease = new ServiceLease(0);
+        for (int index = 0; index < 2; index++) {
+            lease.advanceTime(/* isAdmitting= */ true, /* isHeard= */ true, 0, 0);
+        }
+        return lease;
     }
 
     private void runWithHeardShard(OperatorRole role, long durationMs, boolean isVerifying) {
@@ -167,8 +190,11 @@ class ShardLossTest {
             fixture.port.publishStatus(status, 0, fixture.nowNs);
             long lastIndex = fixture.getLastIndex();
             fixture.advanceTimeMs(STEP_MS);
-            isLossLogged |= fixture.getLastIndex() > lastIndex
-                    && hasInput(fixture.getLastEntry(), ShardLostInputDecoder.TEMPLATE_ID);
+            if (fixture.getLastIndex() > lastIndex && fixture.getLastEntry().getKind() == EntryKind.BATCH) {
+                batchCount++;
+                isLossLogged |= hasInput(fixture.getLastEntry(), TimedShardLostInputDecoder.TEMPLATE_ID);
+                isLastBatchMarked = hasInput(fixture.getLastEntry(), OutageInputDecoder.TEMPLATE_ID);
+            }
             if (isVerifying) {
                 fixture.verifyLog();
             }

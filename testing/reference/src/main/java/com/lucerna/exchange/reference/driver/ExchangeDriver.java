@@ -86,6 +86,10 @@ public final class ExchangeDriver implements AutoCloseable {
         return timeMs;
     }
 
+    public long getSteadyTimeMs() {
+        return timeMs + steadyOffsetMs.orElse(0);
+    }
+
     /** Sets the log time of the following batches. */
     public void setTimeMs(long timeMs) {
         this.timeMs = timeMs;

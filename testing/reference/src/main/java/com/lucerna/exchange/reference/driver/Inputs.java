@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.driver;
 
+import com.lucerna.exchange.protocol.sbe.AbsenceInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
@@ -80,6 +81,15 @@ public final class Inputs {
         return EncodedMessage.encodeMessage(
                 new DepositInputEncoder(),
                 input -> input.depositNumber(depositNumber).accountId(accountId).amount(amount));
+    }
+
+    public static EncodedMessage encodeAbsence(int keyId, int slot, long connectionNumber, int durationMs) {
+        return EncodedMessage.encodeMessage(
+                new AbsenceInputEncoder(),
+                input -> input.keyId(keyId)
+                        .slot(slot)
+                        .connectionNumber(connectionNumber)
+                        .durationMs(durationMs));
     }
 
     public static EncodedMessage encodeShardLost(int shardId) {

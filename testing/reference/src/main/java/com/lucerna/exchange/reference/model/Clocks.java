@@ -78,7 +78,10 @@ final class Clocks {
                 state.graceEndTimeMs = steadyMs + 30_000;
             }
         }
-        if (state.hasRules(RulesVersion.V4) && lastClientInputTimeMs == 0) {
+        if (state.rulesVersion != RulesVersion.V4) {
+            lastClientInputTimeMs = 0;
+            areGatewaysLost = false;
+        } else if (lastClientInputTimeMs == 0) {
             lastClientInputTimeMs = steadyMs;
         }
         if (outageStartMs != 0 && steadyMs - outageStartMs >= 5_000) {
@@ -113,14 +116,15 @@ final class Clocks {
 
     /** Must follow each input. */
     void observeInput(@Nullable MessageDecoderFlyweight input) {
-        if (!state.hasRules(RulesVersion.V4)) {
+        if (input instanceof OutageInputDecoder outage && hasOpenInterest()) {
+            outageStartMs = Math.clamp(state.steadyMs - outage.durationMs(), 1, continuedStartMs);
+        }
+        if (state.rulesVersion != RulesVersion.V4) {
             return;
         }
         if (input instanceof LoginInputDecoder || input instanceof RequestsInputDecoder) {
             lastClientInputTimeMs = state.steadyMs;
             areGatewaysLost = false;
-        } else if (input instanceof OutageInputDecoder outage && hasOpenInterest()) {
-            outageStartMs = Math.clamp(state.steadyMs - outage.durationMs(), 1, continuedStartMs);
         } else if (input instanceof ShardLostInputDecoder || input instanceof TimedShardLostInputDecoder) {
             areGatewaysLost |= state.sessions.stream().noneMatch(session -> session.isConnected) && hasOpenInterest();
             extendGraceIfGatewaysAreLost(state.steadyMs);

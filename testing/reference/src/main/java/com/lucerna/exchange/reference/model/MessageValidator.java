@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
@@ -87,7 +88,9 @@ final class MessageValidator {
     }
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
-        if (decoder instanceof SteadyTimeInputDecoder || decoder instanceof SetInsuranceCapDecoder) {
+        if (decoder instanceof SteadyTimeInputDecoder
+                || decoder instanceof AbsenceInputDecoder
+                || decoder instanceof SetInsuranceCapDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof CancelMatchingOrderDecoder

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
@@ -104,6 +105,10 @@ public final class ReferenceEngine implements BatchExecutor {
                 case DisconnectInputDecoder input -> sessions.handleDisconnect(input);
                 case TimedDisconnectInputDecoder input -> {
                     sessions.handleDisconnect(input);
+                    timers.fireTimers();
+                }
+                case AbsenceInputDecoder input -> {
+                    sessions.handleAbsence(input);
                     timers.fireTimers();
                 }
                 case TimedShardLostInputDecoder input -> {

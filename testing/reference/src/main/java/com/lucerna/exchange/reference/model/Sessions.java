@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
@@ -135,7 +136,8 @@ final class Sessions {
     }
 
     void handleDisconnect(TimedDisconnectInputDecoder input) {
-        long delayMs = state.latestMs - Math.clamp(input.timeMs(), 0, state.latestMs);
+        long nowMs = state.hasRules(RulesVersion.V5) ? state.steadyMs : state.latestMs;
+        long delayMs = nowMs - Math.clamp(input.timeMs(), 0, nowMs);
         long stepMs = delayMs > 1_000 && delayMs >= state.unconfirmedStep.stepMs / 2 ? state.unconfirmedStep.stepMs : 0;
         long graceEndMs = state.steadyMs - (delayMs - stepMs) + 1_000 + state.disconnectGraceMs;
         for (Session session : state.sessions) {
@@ -156,6 +158,21 @@ final class Sessions {
                 state.unconfirmedStep.backdateTimer(new ExchangeState.TimerId(true, session.id, 0));
             }
         });
+    }
+
+    void handleAbsence(AbsenceInputDecoder input) {
+        for (Session session : state.sessions) {
+            var timerId = new ExchangeState.TimerId(true, session.id, 0);
+            boolean isCancelPending =
+                    session.isConnected ? session.cancelsOnDisconnect : state.timerDeadlinesMs.containsKey(timerId);
+            if (isCancelPending
+                    && session.key.id() == input.keyId()
+                    && session.slot == input.slot()
+                    && session.connectionNumber < input.connectionNumber()
+                    && input.durationMs() >= state.disconnectGraceMs + 1_000) {
+                state.timerDeadlinesMs.put(timerId, state.steadyMs);
+            }
+        }
     }
 
     void handleShardLoss(TimedShardLostInputDecoder input) {

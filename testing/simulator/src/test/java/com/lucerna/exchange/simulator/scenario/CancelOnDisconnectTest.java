@@ -9,15 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.OrderRequest;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.runtime.Host;
 import com.lucerna.exchange.transport.Link;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A maker with cancel-on-disconnect has a bid through one gateway, and a taker uses the other. */
@@ -123,10 +125,50 @@ class CancelOnDisconnectTest {
         });
     }
 
-    /** To the operators this looks like the pause above. */
+    /** To the operators a power loss looks like a pause, so the grace period starts when the lease expires. */
     @Test
-    @ExpectedFailure(bug = "x6-silent-gateway", message = "the taker's fills against the maker's bid")
-    void ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower() {
-        assertFillCount(0, simulation -> sellAfterGatewayFault(simulation, GatewayServer::cutPower, 2_000));
+    void ordersAreCancelledAGracePeriodAfterTheLeaseOfAGatewayWithoutPowerExpires() {
+        assertFillCount(0, simulation -> sellAfterGatewayFault(simulation, GatewayServer::cutPower, 5_860));
+    }
+
+    @ParameterizedTest(name = "absenceMs={0}")
+    @CsvSource({"0, 1", "1800, 0", "3200, 0"})
+    void loginElsewhereKeepsTheOrdersOnlyAfterABriefAbsence(int absenceMs, int expectedFillCount) {
+        assertFillCount(expectedFillCount, simulation -> {
+            Runnable restorePower = getMakerGateway(simulation).cutPower();
+            Runnable resumeGateway = simulation.gateways.getFirst().pause();
+            Host silentHost = getMakerGateway(simulation).getHost();
+            simulation
+                    .workload
+                    .getHosts()
+                    .forEach(host -> simulation.environment.fabric().resetConnections(host, silentHost::equals));
+            simulation.runForMs(absenceMs);
+            resumeGateway.run();
+            simulation.runForMs(100);
+            simulation.waitUntil(
+                    "the logins",
+                    () -> getMaker(simulation).isConnected()
+                            && simulation.workload.getSession(TAKER_INDEX).isConnected());
+            sendTakerOrder(simulation);
+            simulation.runForMs(50);
+            restorePower.run();
+        });
+    }
+
+    @ParameterizedTest(name = "stallMs={0}")
+    @ValueSource(ints = {200, 750, 1_000, 2_000})
+    void ordersStayWhileAllDisksStall(int stallMs) {
+        assertFillCount(1, simulation -> {
+            detachMaker(simulation);
+            Runnable repairOperators = injectOnAll(simulation, operator -> operator.slowDisks(3_600_000, 3_600_000));
+            List<Runnable> gatewayRepairs =
+                    simulation.gateways.stream().map(GatewayServer::stallDisk).toList();
+            simulation.workload.sendOrders(TAKER_INDEX, new OrderRequest().setLimit(1, Side.SELL, 10_010, 1), 50);
+            simulation.runForMs(stallMs);
+            repairOperators.run();
+            gatewayRepairs.forEach(Runnable::run);
+            simulation.runForMs(7_000);
+            sendTakerOrder(simulation);
+        });
     }
 }

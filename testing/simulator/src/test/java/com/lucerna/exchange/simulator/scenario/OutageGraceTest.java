@@ -3,6 +3,7 @@ package com.lucerna.exchange.simulator.scenario;
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
 import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
@@ -29,6 +30,24 @@ class OutageGraceTest {
             simulation.runForMs(6_000);
             assertThat(simulation.workload.getRefusedCount()).isPositive();
             repairs.forEach(Runnable::run);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outageOfAllGatewaysStartsTheGracePeriod(boolean isLeaderKilled) {
+        assertStartsGracePeriod(simulation -> {
+            List<Runnable> restarts =
+                    simulation.gateways.stream().map(GatewayServer::kill).toList();
+            simulation.runForMs(2_500);
+            if (isLeaderKilled) {
+                requireNonNull(simulation.getActiveCluster().findLeader())
+                        .kill()
+                        .run();
+            }
+            simulation.runForMs(2_500);
+            restarts.forEach(Runnable::run);
+            simulation.runForMs(2_000);
         });
     }
 

@@ -8,17 +8,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ShardExitDetectorTest {
-    private final ShardExitDetector detector = new ShardExitDetector();
+class ShardLeaseTest {
+    private final ShardLease lease = new ShardLease(5_000);
+    private long lastCheckMs;
 
     @BeforeEach
     void closeAnsweringLink() {
-        detector.recordProbeReply(0, /* isDiskStalled= */ false);
-        detector.recordClose();
+        lease.recordProbeReply(0, /* isDiskStalled= */ false);
+        lease.recordOrderLinkClose();
     }
 
     private long pollAt(long timeMs, boolean wasServing) {
-        return detector.pollDownTimeMs(wasServing, MILLISECONDS.toNanos(timeMs));
+        long elapsedMs = wasServing ? timeMs - lastCheckMs : 0;
+        lastCheckMs = timeMs;
+        lease.advanceTime(/* isHeard= */ false, MILLISECONDS.toNanos(elapsedMs), MILLISECONDS.toNanos(timeMs));
+        return lease.pollExpiry() ? lease.getTimeSinceExitMs() : 0;
     }
 
     @Test
@@ -33,7 +37,7 @@ class ShardExitDetectorTest {
     @Test
     void reportsNoExitOfAShardThatReconnects() {
         pollAt(50, true);
-        detector.recordOpen();
+        lease.recordOrderLinkOpen();
         assertThat(pollAt(5_000, true)).isZero();
     }
 
@@ -42,14 +46,23 @@ class ShardExitDetectorTest {
     @CsvSource({"false, 0", "true, 800"})
     void reportsAnExitAfterABriefSilenceOnlyIfTheControlLinkClosesToo(boolean isControlLinkClosed, long expectedMs) {
         pollAt(300, true);
-        detector.setControlLinkClosed(isControlLinkClosed);
+        lease.setControlLinkClosed(isControlLinkClosed);
         assertThat(pollAt(1_100, true)).isEqualTo(expectedMs);
     }
 
     @Test
     void reportsNoExitOfAShardThatClosedASilentLink() {
-        detector.setControlLinkClosed(true);
+        lease.setControlLinkClosed(true);
         pollAt(3_000, true);
         assertThat(pollAt(5_000, true)).isZero();
+    }
+
+    @Test
+    void newLeaderGivesAnExitedShardTheWholeReconnectTimeout() {
+        pollAt(50, true);
+        assertThat(pollAt(800, true)).isEqualTo(750);
+        lease.postponeExpiry();
+        assertThat(pollAt(1_549, true)).isZero();
+        assertThat(pollAt(1_550, true)).isEqualTo(750);
     }
 }
