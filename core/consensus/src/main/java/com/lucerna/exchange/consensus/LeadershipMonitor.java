@@ -92,7 +92,8 @@ final class LeadershipMonitor {
 
     /**
      * A successor that lacks entries may lose its election, so it gets them first if their pace so far allows. A slow leader
-     * may need seconds for that, and the election then decides whose log suffices.
+     * may need seconds for that, and the election then decides whose log suffices. One more timeout is allowed while the
+     * successor would lose that election.
      */
     private boolean isSuccessorDue(FollowerProgress follower, long nowNs) {
         long lastIndex = state.log.getLastIndex();
@@ -103,7 +104,17 @@ final class LeadershipMonitor {
                 / state.config.electionTimeout().toNanos();
         double receivedShare =
                 (double) (follower.matchIndex - initialMatchIndex) / Math.max(1, lastIndex - initialMatchIndex);
-        return timeoutCount >= Math.max(1, receivedShare * maxCatchUpTimeoutCount);
+        return timeoutCount >= Math.max(1, receivedShare * maxCatchUpTimeoutCount) + (canWinElection(follower) ? 0 : 1);
+    }
+
+    private boolean canWinElection(FollowerProgress candidate) {
+        int voteMask = 0;
+        for (FollowerProgress voter : replication.getFollowers()) {
+            if (replication.isActiveVoter(voter) && voter.matchIndex <= candidate.matchIndex) {
+                voteMask |= 1 << voter.nodeId;
+            }
+        }
+        return state.isMajority(voteMask);
     }
 
     /** The followers can commit without the leader's disk, but only until its write buffer is full. */

@@ -203,32 +203,23 @@ public final class LeaderFixture implements AutoCloseable {
     private RaftNode createRaft() {
         return createStub(
                 RaftNode.class,
-                Map.of(
-                        "getTerm",
-                        _ -> term,
-                        "getLeaderId",
-                        _ -> 0,
-                        "getRole",
-                        _ -> RaftRole.LEADER,
-                        "getCommitIndex",
-                        _ -> commitIndex,
-                        "getReplicatedIndex",
-                        _ -> commitIndex,
-                        "getTermStartIndex",
-                        _ -> 1L,
-                        "hasLiveLeader",
-                        _ -> true,
-                        "isVoter",
-                        _ -> true,
-                        "canPropose",
-                        _ -> true,
-                        "propose",
-                        arguments -> {
+                Map.ofEntries(
+                        Map.entry("getTerm", _ -> term),
+                        Map.entry("getLeaderId", _ -> 0),
+                        Map.entry("getRole", _ -> RaftRole.LEADER),
+                        Map.entry("getCommitIndex", _ -> commitIndex),
+                        Map.entry("getReplicatedIndex", _ -> commitIndex),
+                        Map.entry("getTermStartIndex", _ -> 1L),
+                        Map.entry("hasLiveLeader", _ -> true),
+                        Map.entry("isVoter", _ -> true),
+                        Map.entry("canPropose", _ -> true),
+                        Map.entry("getMatchIndex", _ -> commitIndex),
+                        Map.entry("propose", arguments -> {
                             byte[] payload = new byte[(int) arguments[2]];
                             ((DirectBuffer) arguments[0]).getBytes((int) arguments[1], payload);
                             entries.add(payload);
                             return getLastIndex();
-                        }));
+                        })));
     }
 
     private LogReader createReader() {

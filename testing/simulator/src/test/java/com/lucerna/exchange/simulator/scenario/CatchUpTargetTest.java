@@ -38,6 +38,8 @@ class CatchUpTargetTest {
             if (!isCertifiedInTime) {
                 repair.run();
             }
+            // An operator counts a request when it is verified, which begins only at the rejoin.
+            simulation.runForMs(100);
             assertThat(wiped.createReport().execution().requestCount() >= 3_000).isEqualTo(!isCertifiedInTime);
         });
     }

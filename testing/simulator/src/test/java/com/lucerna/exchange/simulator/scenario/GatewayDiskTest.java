@@ -32,9 +32,11 @@ class GatewayDiskTest {
     }
 
     @Test
-    void nothingIsAcknowledgedWhileAllGatewayDisksStall() {
+    void nothingIsAcknowledgedWhileAllGatewayDisksStallAndAnOperatorIsDown() {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.waitUntilHealthy();
+            Runnable startFollower =
+                    Scripts.listFollowers(simulation).getFirst().kill();
             simulation.workload.setTrading(true);
             AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
             Runnable repair = FaultInjector.combineActions(
@@ -49,6 +51,7 @@ class GatewayDiskTest {
             repair.run();
             simulation.runForMs(500);
             assertThat(gaps.getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
+            startFollower.run();
         });
     }
 }

@@ -1,0 +1,86 @@
+# Releasing results ahead of the gateway's sync
+
+**Problem.** Release b9a7f895 held every result until the gateway had synced its watermark. That second sync in series took the reference p99
+from 1.1 to about 3 ms. Its purpose is to expose operators whose disks were rolled back.
+
+## Options
+
+An earlier prototype alternated these inside one run of `reference.toml`. Figures are p50 / p99 in ms.
+
+| Option | Latency | Fewest rolled-back operators that lose a released entry, of 3 / 5 |
+| --- | --- | --- |
+| Always wait for the gateway's sync | 1.48 / 2.96 | Never |
+| Never wait | 0.53 / 0.96 | 1 / 1, after a kill of the gateways |
+| Wait for every operator, or else for the gateway; background sync every 20 ms | 0.66 / 1.40 | 2 / 3, after a kill of the gateways |
+| The same, with continuous background syncs | 0.87 / 1.62 | The same |
+| The same, with a background sync every 100 ms | 0.64 / 1.32 | The same |
+
+The third was built, with a sync every 50 ms and two additions.
+
+- **A mapped file** takes the watermark before each early release, so a kill forgets nothing. Each shard has two records that alternate.
+  It is not part of `witness-v1`, because each sync would write-protect the page, and b9a7f895 takes a longer file for a damaged one.
+- **A window of 100 ms.** An early release needs a synced watermark whose entry the leader appended within the last 100 ms.
+
+Three ways to measure that age were considered.
+
+| Age from | Verdict |
+| --- | --- |
+| The end of the gateway's last sync | Wrong. A gateway that resumes after a pause syncs an old frame, and then releases a much later one |
+| The log time of the two entries | It depends on the operators' clocks, and feed frames have no time |
+| A query to the leader for its last index, timed on the gateway's `CLOCK_BOOTTIME` | Chosen. Any later entry was appended after the query. It costs 50 small frames a second for each busy shard |
+
+## The model
+
+The prototype's breadth-first search of elections, recovery and one gateway was extended with the mapped file, the window and the age of
+entries. These searches have 3 operators, 2 entries and 2 elections, and a recovery that lacks one operator. Generations are not modelled.
+
+| Gateway fault, and two rollbacks unless stated | Result | Million states |
+| --- | --- | --- |
+| Kill; copies of any age | Pass | 1.8 |
+| The same without the mapped file | Loss | |
+| Power loss; one rollback of any age, and one restart | Pass | 1.9 |
+| Power loss; logs that end within 100 ms of an early release | Loss: the stated limit | |
+| Power loss; logs that end earlier | Pass | 9.1 |
+| The same with 3 entries | Pass | 175 |
+| The same with 5 operators, 2 entries, three rollbacks and one outage | Pass | 273 |
+| Logs that end earlier, without the window | Loss | |
+
+**A wrong guess.** The limit was expected to be "a copy that was taken within 100 ms of the power loss". The model refutes that wording twice.
+
+1. If every gateway freezes, or its disk stalls, and it loses power later without another sync, the 100 ms count from the stall.
+2. A copy of any age can catch up in part from the last holder, which then goes missing just as that log ends inside the 100 ms.
+
+So the limit is stated by where the longest answering log ends, relative to the gateways' last release. The window is no wider in either case.
+
+**Making recovery wait** would remove the limit: a gateway would be no witness after a power loss until it has followed a leader. In the first case
+the survivors hold the same bytes as after a harmless power loss of all servers, so every such power loss with one operator missing
+would then need `declare-lost`. That breaks P8 and `RecoveryEvidenceTest.resumesAfterAPowerLossOfAllServersWithOneOperatorMissing`, so it was not built.
+
+## The simulator
+
+`UnsyncedReleaseTest` rolls back two of three operators to copies that are 101 ms to 3 s old, with and without a quiet period and clock steps of an hour.
+Three existing tests failed with the rule.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `GatewayDiskTest`: no acknowledgment 10 ms after all gateway disks stall | It asserts the old mechanism | It keeps that limit with one operator down. With all up, `UnsyncedReleaseTest` requires 100 ms |
+| `PartialFailureTest`: at most two new terms when every link is capped | A leader named a successor that was 3 entries behind the other follower, and so lost. 1 of 70 seeds, and 0 of 70 before | The leader waits one more timeout while its successor would lose. The test is unchanged |
+| `CatchUpTargetTest`: a wiped follower has replayed 3,000 requests | The test read a count in the step of the rejoin, before any entry was verified. 2 of 100 seeds, and 1 of 100 before | It reads the count 100 ms later |
+
+**The prototype's failing seed,** 91134, had a gap of 3.9 s, whose trace involves no release. The leader's state had diverged without any different
+output. While a follower was down, the other two signed different digests. The follower returned, and waited 10 s for a checkpoint that needed its own
+signature. The other follower then failed and waited likewise, so nothing was certified for 23 s, and the log of 2 MiB filled. Seeds 91000 to 91299 pass with the rule as built.
+
+## Result
+
+`reference.toml` on an otherwise idle machine with 32 cores and one disk, alternated in this order. The new build also had about half of the
+changes of rules version 5. Times are in ms. Nothing was refused, and no check failed or was skipped.
+
+| Build | Steal, s | p50 | p99 | p99.9 | Maximum | Worst 1 s p99 | Full feed, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| b9a7f895 | 96 | 1.84 | 6.27 | 10.2 | 37 | 12.7 | 14.0 |
+| The rule | 21 | 0.80 | 2.54 | 4.2 | 10 | 4.6 | 5.7 |
+| b9a7f895 | 3 | 1.58 | 3.41 | 6.1 | 32 | 21.8 | 9.5 |
+| The rule | 5 | 0.82 | 2.90 | 6.4 | 20 | 8.9 | 7.1 |
+| b9a7f895 | 2 | 1.54 | 3.12 | 4.9 | 17 | 7.4 | 8.3 |
+| The rule | 1 | 0.75 | 2.05 | 3.0 | 8 | 3.6 | 4.1 |
