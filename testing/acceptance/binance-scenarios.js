@@ -310,7 +310,7 @@ test("executes an order once that is retried after 12 s without a majority (P2)"
     assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1007);
     await cancel;
     await pause;
-    assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1008);
+    assert.equal((await (await fetch(createSignedOrder(taker, takerAccount, order))).json()).code, -1007);
     const refusal = await fetch(createSignedOrder(taker, takerAccount, { ...order, newClientOrderId: "refused" }));
     assert.deepEqual([refusal.status, refusal.headers.get("Retry-After")], [503, "1"]);
   } finally {

@@ -318,7 +318,8 @@
   <!-- position is the input position of the batch that first executed the request. For an order, value is its filled
        notional. A resend gets the same Result under the present connectionId, but with a workCount of 0.
        workCount is the number of match steps that the command took. reason is why the order closed, and otherwise PLACED.
-       isRetry marks a web order that repeats an earlier request exactly, and so has placed nothing. -->
+       isRetry marks a web order that repeats an earlier request exactly, and so has placed nothing. It is null for a duplicate of
+       an order whose request the engine does not have. -->
   <sbe:message name="Result" id="40">
     <field name="sessionId" id="1" type="int32"/>
     <field name="connectionId" id="2" type="int32"/>

@@ -13,7 +13,8 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
  * @param value an order's filled notional, or the lifetime total of a withdrawal
  * @param timeMs the log time of the execution, or 0 before rules version 3
  * @param reason why the order closed, and otherwise {@code PLACED}; {@code NULL_VAL} before rules version 5
- * @param isRetry whether a web order repeated an earlier request exactly, and so placed nothing
+ * @param retryFlag whether a web order repeated an earlier request exactly, and so placed nothing; {@code NULL_VAL} if the
+ *     engine does not have that request
  */
 public record CommandResult(
         long sequence,
@@ -26,7 +27,7 @@ public record CommandResult(
         long value,
         long timeMs,
         OrderReason reason,
-        boolean isRetry) {
+        Flag retryFlag) {
     public static CommandResult decode(ResultDecoder result) {
         return new CommandResult(
                 result.sequence(),
@@ -39,7 +40,7 @@ public record CommandResult(
                 result.value(),
                 result.timeMs(),
                 result.reason(),
-                result.isRetry() == Flag.YES);
+                result.isRetry());
     }
 
     public boolean isOk() {

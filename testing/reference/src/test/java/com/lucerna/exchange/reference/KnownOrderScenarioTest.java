@@ -119,7 +119,7 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
         driver.advanceTime(1_000);
         ResultDecoder late = placeBid(5, 99);
         assertThat(late.code()).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
-        assertThat(late.isRetry()).isEqualTo(Flag.NO);
+        assertThat(late.isRetry()).isEqualTo(Flag.NULL_VAL);
     }
 
     @Test
@@ -135,6 +135,16 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
 
         executor.setRulesVersion(RulesVersion.V4);
         assertThat(placeImmediateOrder(A, "green")).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+    }
+
+    @Test
+    void rejectionSurvivesAReturnToRulesVersion4AndTheNextHandoff() {
+        rejectWebOrderAndOfferItsFill();
+        for (int rulesVersion : new int[] {RulesVersion.V4, RulesVersion.V5, RulesVersion.V4}) {
+            executor.setRulesVersion(rulesVersion);
+            assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        }
+        assertThat(placeFillOrKill(2)).isEqualTo(ResultCode.OK);
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** After an outage every index is stale, and the markets' first reports arrive in different batches. */
 final class StopAfterOutageScenarioTest extends ScenarioSupport {
     private long stopId;
+    private long graceEndTimeMs;
 
     @BeforeEach
     void openTwoPositionsWithAStop() {
@@ -119,6 +120,16 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(10);
     }
 
+    @ParameterizedTest(name = "isOutage={0}")
+    @ValueSource(booleans = {false, true})
+    void partialFillWaitsOnlyForAGracePeriod(boolean isOutage) {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterGap(isOutage);
+        finishGracePeriod(98);
+
+        assertStopFillsInTwoParts();
+    }
+
     @ParameterizedTest(name = "isRetriedWhileStale={0}")
     @ValueSource(booleans = {false, true})
     void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFillUnderRulesVersion4(boolean isRetriedWhileStale) {
@@ -135,6 +146,20 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(10);
     }
 
+    @ParameterizedTest(name = "isRetriedWhileStale={0}")
+    @ValueSource(booleans = {false, true})
+    void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFill(boolean isRetriedWhileStale) {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTimeWithoutOutage(11_000);
+        if (isRetriedWhileStale) {
+            driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        }
+        finishGracePeriod(98);
+
+        assertStopFillsInTwoParts();
+    }
+
     @Test
     void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFillUnderRulesVersion4() {
         executor.setRulesVersion(4);
@@ -145,6 +170,18 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
 
         assertThat(getPositionLots(A)).isEqualTo(10);
+    }
+
+    @Test
+    void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFill() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
+        driver.advanceTimeWithoutOutage(5_000);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+        finishGracePeriod(98);
+
+        assertStopFillsInTwoParts();
     }
 
     @Test
@@ -208,11 +245,43 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(driver.queryExchange().liquidationCount()).isZero();
     }
 
+    @ParameterizedTest(name = "isOutage={0}")
+    @ValueSource(booleans = {false, true})
+    void stopFillsInPartBeforeALiquidation(boolean isOutage) {
+        reportFirstMarketAfterGap(isOutage);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        driver.sendCommand(B, Commands.encodeMassCancel(1, SideFilter.BOTH));
+        placeOrder(B, Side.BUY, 90, 56);
+        placeOrder(B, Side.BUY, 10, 55.9);
+        reportPrice(1, 56);
+        finishGracePeriod(56);
+
+        assertThat(getPositionLots(A)).isEqualTo(10);
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+        assertThat(driver.queryAccount(A).openOrderCount()).isOne();
+    }
+
     @Test
     void deferredStopTakesOnlyABidAtTheIndexWhileTheOtherMarketIsStaleUnderRulesVersion4() {
         executor.setRulesVersion(4);
         reportFirstMarketAfterOutage();
         driver.advanceTime(6_000);
+        reportPrice(1, 98);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        assertThat(executor.hasPendingWork()).isFalse();
+        placeOrder(B, Side.BUY, 100, 98);
+        reportPrice(1, 98);
+
+        assertStopFilled();
+        assertThat(describeBook()).isEqualTo("100@97.9 |");
+    }
+
+    @ParameterizedTest(name = "isOutage={0}")
+    @ValueSource(booleans = {false, true})
+    void deferredStopTakesOnlyABidAtTheIndexWhileTheOtherMarketIsStale(boolean isOutage) {
+        reportFirstMarketAfterGap(isOutage);
+        finishGracePeriod(98);
+        driver.advanceTimeWithoutOutage(6_000);
         reportPrice(1, 98);
         assertThat(getPositionLots(A)).isEqualTo(100);
         assertThat(executor.hasPendingWork()).isFalse();
@@ -231,19 +300,6 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(100);
         reportPrice(1, 98);
 
-        assertStopFilled();
-    }
-
-    @Test
-    void stopFillsInPartAtTheEndOfTheGracePeriod() {
-        placeOrder(B, Side.BUY, 90, 98.5);
-        reportFirstMarketAfterOutage();
-        driver.advanceTimeWithoutOutage(29_000);
-        reportPrice(1, 98);
-        assertThat(getPositionLots(A)).isEqualTo(100);
-        driver.advanceTime(1_000);
-        assertThat(getPositionLots(A)).isEqualTo(10);
-        reportPrice(2, 100);
         assertStopFilled();
     }
 
@@ -282,6 +338,23 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(100);
     }
 
+    @ParameterizedTest(name = "isOutage={0}")
+    @ValueSource(booleans = {false, true})
+    void retriesAreSlicedAndFollowTheStopOfAnotherAccount(boolean isOutage) {
+        createAmpleTraders(C);
+        executeTrade(C, B, 1, 100);
+        placeSellStop(C, 1, 97.95);
+        IntStream.range(0, 99).forEach(_ -> placeSellStop(A, 100, 99));
+        reportFirstMarketAfterGap(isOutage);
+        driver.drainPendingWork();
+        reportPrice(1, 97.95);
+
+        assertThat(getPositionLots(C)).isZero();
+        // A retry during a grace period takes no step.
+        assertThat(driver.drainPendingWork()).isEqualTo(isOutage ? 3 : 4);
+        assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(100);
+    }
+
     @Test
     void stopFiresAtOnceUnderRulesVersion3() {
         executor.setRulesVersion(3);
@@ -293,8 +366,34 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     private void reportFirstMarketAfterOutage() {
-        driver.advanceTime(20_000);
+        reportFirstMarketAfterGap(/* isOutage= */ true);
+    }
+
+    private void reportFirstMarketAfterGap(boolean isOutage) {
+        if (isOutage) {
+            driver.advanceTime(20_000);
+            graceEndTimeMs = driver.getTimeMs() + 30_000;
+        } else {
+            driver.advanceTimeWithoutOutage(20_000);
+        }
         reportPrice(1, 98);
+    }
+
+    /** Checks that the stop waits until the last millisecond of the grace period, if there is one, and ends that period. */
+    private void finishGracePeriod(double price) {
+        if (graceEndTimeMs != 0) {
+            driver.advanceTimeWithoutOutage(graceEndTimeMs - 1 - driver.getTimeMs());
+            reportPrice(1, price);
+            assertThat(getPositionLots(A)).isEqualTo(100);
+            driver.advanceTime(1);
+        }
+    }
+
+    private void assertStopFillsInTwoParts() {
+        assertThat(getPositionLots(A)).isEqualTo(10);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        reportPrice(2, 100);
+        assertStopFilled();
     }
 
     private void assertStopFilled() {

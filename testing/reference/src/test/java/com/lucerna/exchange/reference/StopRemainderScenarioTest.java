@@ -88,6 +88,60 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void amendedStopKeepsItsRemainder() {
+        placeStopLimit(Side.SELL, 100, 99, order -> order.clientOrderId = "stop");
+        placeOrder(B, Side.BUY, 30, 98.5);
+        placeOrder(B, Side.BUY, 100, 97.9);
+        reportPrice(1, 98);
+
+        ResultDecoder result = driver.sendCommand(A, Commands.encodeAmend(0, "stop", 0, convertToTicks(97.9)));
+        assertThat(List.<Object>of(result.status(), result.filledLots(), result.remainingLots()))
+                .containsExactly(OrderStatus.UNTRIGGERED, 30L, 70L);
+        assertThat(describeBook()).isEqualTo("100@97.9 |");
+        setSecondMarketMode(MarketMode.OPEN);
+        assertPositionClosed();
+    }
+
+    @Test
+    void remainderExpires() {
+        placeStopLimit(Side.SELL, 100, 97.9, order -> {
+            order.timeInForce = TimeInForce.GTD;
+            order.expireTimeMs = driver.getTimeMs() + 500;
+        });
+        placeOrder(B, Side.BUY, 30, 98.5);
+        placeOrder(B, Side.BUY, 100, 97.9);
+        reportPrice(1, 98);
+        driver.advanceTime(500);
+        setSecondMarketMode(MarketMode.OPEN);
+
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.EXPIRED);
+        assertThat(getPositionLots(A)).isEqualTo(70);
+    }
+
+    @Test
+    void reduceOnlyRemainderIsCutToASmallerPosition() {
+        fillStopInPart();
+        executeTrade(B, A, 50, 98);
+        setSecondMarketMode(MarketMode.OPEN);
+        assertPositionClosed();
+    }
+
+    @Test
+    void priceReportInEveryBatchDoesNotStarveTheLastRetry() {
+        createAmpleTraders(C);
+        executeTrade(C, B, 1, 100);
+        IntStream.range(0, 100).forEach(_ -> placeSellStop(A, 100, 99));
+        placeSellStop(C, 1, 99);
+        reportPrice(1, 98);
+        driver.drainPendingWork();
+        placeOrder(B, Side.BUY, 100, 97.9);
+        // A slice has 22 orders of one step.
+        IntStream.range(0, 5).forEach(_ -> reportPrice(1, 98));
+
+        assertThat(getPositionLots(C)).isZero();
+    }
+
+    @Test
     void marketStopSurvivesAnEmptyBookWithItsQuantity() {
         setSecondMarketMode(MarketMode.OPEN);
         placeSellStop(A, 120, 99);

@@ -92,7 +92,7 @@ public final class ExchangeState {
             }
             if (rulesVersion < RulesVersion.V5) {
                 knownOrders.clearUntriggeredFills();
-                idempotency.freeAllEntries();
+                idempotency.moveRejections(knownOrders);
             }
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();

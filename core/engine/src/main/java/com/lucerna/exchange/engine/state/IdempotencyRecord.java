@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -7,7 +8,7 @@ import java.util.List;
 
 /** An entry of the {@link IdempotencyTable}. Only its link changes after its creation. */
 public final class IdempotencyRecord {
-    public static final Layout LAYOUT = new Layout("idempotency entry", 64);
+    public static final Layout LAYOUT = new Layout("idempotency entry", 128);
 
     public static final Field.Int64 REQUEST_HASH = LAYOUT.addInt64("requestHash");
     /** The order that the request placed, or 0 if it was rejected with {@link #CODE}. */
@@ -21,8 +22,13 @@ public final class IdempotencyRecord {
 
     public static final Field.Uint8 CODE = LAYOUT.addUint8("code");
 
+    // Only a rejection has these fields, from which a return to rules version 4 builds its record.
+    static final Field.Uint16 MARKET_ID = LAYOUT.addUint16("marketId");
+    static final Field.Bytes CLIENT_ORDER_ID = LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
+    static final Field.Int64 TERMS_HASH = LAYOUT.addInt64("termsHash");
+
     public static final RecordCodec CODEC =
-            new RecordCodec(List.of(ACCOUNT_ID, REQUEST_HASH, ORDER_ID, CODE, EXPIRE_TIME_MS));
+            new RecordCodec(List.of(ACCOUNT_ID, REQUEST_HASH, ORDER_ID, CODE, EXPIRE_TIME_MS, MARKET_ID, CLIENT_ORDER_ID, TERMS_HASH));
 
     private IdempotencyRecord() {}
 }

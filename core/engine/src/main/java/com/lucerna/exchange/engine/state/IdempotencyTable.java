@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdempotencyTable {
     /** The order id of a rejected request. */
-    public static final long NO_ORDER_ID = 0;
+    private static final long NO_ORDER_ID = 0;
 
     public final Table table;
 
@@ -51,21 +52,35 @@ public final class IdempotencyTable {
         return product ^ (product >>> Integer.SIZE);
     }
 
-    /** Returns the code of the account's request with {@code requestHash} that resulted in {@code orderId}, or null. */
-    public @Nullable ResultCode findResult(int accountId, long requestHash, long orderId) {
+    /** Returns the code with which the account's request with {@code requestHash} was rejected, or null. */
+    public @Nullable ResultCode findRejection(int accountId, long requestHash) {
+        long entry = findEntry(accountId, requestHash, NO_ORDER_ID);
+        return entry == Table.NO_RECORD ? null : ResultCode.get((short) IdempotencyRecord.CODE.get(entry));
+    }
+
+    /** Returns whether the request with {@code requestHash} placed {@code orderId}, or {@code NULL_VAL} if that order has no entry. */
+    public Flag compareRequest(int accountId, long requestHash, long orderId) {
+        long entry = findEntry(accountId, requestHash, orderId);
+        if (entry == Table.NO_RECORD) {
+            return Flag.NULL_VAL;
+        }
+        return IdempotencyRecord.REQUEST_HASH.get(entry) == requestHash ? Flag.YES : Flag.NO;
+    }
+
+    private long findEntry(int accountId, long requestHash, long orderId) {
         int hash = hashKey(accountId, requestHash, orderId);
         for (long slot = entryByKey.findFirstSlot(hash);
                 slot != HashIndex.NO_SLOT;
                 slot = entryByKey.findNextSlot(slot, hash)) {
             long entry = table.getRecord(HashIndex.getValue(slot));
-            if (IdempotencyRecord.REQUEST_HASH.get(entry) == requestHash
+            if (IdempotencyRecord.ORDER_ID.get(entry) == orderId
                     && IdempotencyRecord.ACCOUNT_ID.get(entry) == accountId
-                    && IdempotencyRecord.ORDER_ID.get(entry) == orderId
+                    && (orderId != NO_ORDER_ID || IdempotencyRecord.REQUEST_HASH.get(entry) == requestHash)
                     && !isExpired(entry)) {
-                return ResultCode.get((short) IdempotencyRecord.CODE.get(entry));
+                return entry;
             }
         }
-        return null;
+        return Table.NO_RECORD;
     }
 
     /** No entry is freed early to make room, so a request must be refused while this holds. */
@@ -79,7 +94,19 @@ public final class IdempotencyTable {
                 || UnsafeApi.getInt(getRejectionCountAddress(accountId)) < EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT;
     }
 
-    public void addResult(int accountId, long requestHash, long orderId, ResultCode code) {
+    public void addOrder(int accountId, long requestHash, long orderId) {
+        addEntry(accountId, requestHash, orderId, ResultCode.OK);
+    }
+
+    /** The last three parameters are those of {@link KnownOrders#retainRejection}. */
+    public void addRejection(int accountId, long requestHash, ResultCode code, int marketId, long clientOrderId, long termsHash) {
+        long entry = addEntry(accountId, requestHash, NO_ORDER_ID, code);
+        IdempotencyRecord.MARKET_ID.set(entry, marketId);
+        ClientOrderIds.copyId(clientOrderId, IdempotencyRecord.CLIENT_ORDER_ID.getAddress(entry));
+        IdempotencyRecord.TERMS_HASH.set(entry, termsHash);
+    }
+
+    private long addEntry(int accountId, long requestHash, long orderId, ResultCode code) {
         long entry = table.allocateRecord();
         IdempotencyRecord.ACCOUNT_ID.set(entry, accountId);
         IdempotencyRecord.REQUEST_HASH.set(entry, requestHash);
@@ -88,6 +115,7 @@ public final class IdempotencyTable {
         IdempotencyRecord.EXPIRE_TIME_MS.set(
                 entry, RuleClocks.getServiceMs(global) + KnownOrders.CLOSED_WEB_ORDER_RETENTION_MS);
         appendEntry(entry);
+        return entry;
     }
 
     /** Indexes the record that was allocated last. */
@@ -116,9 +144,18 @@ public final class IdempotencyTable {
         }
     }
 
-    /** Prepares a return to rules version 4. */
-    void freeAllEntries() {
+    /** Prepares a return to rules version 4: empties the table, and restarts each rejection's retention in {@code knownOrders}. */
+    void moveRejections(KnownOrders knownOrders) {
         while (oldestIndex != Table.NO_INDEX) {
+            long entry = table.getRecord(oldestIndex);
+            if (IdempotencyRecord.ORDER_ID.get(entry) == NO_ORDER_ID && !isExpired(entry) && !knownOrders.isFull()) {
+                knownOrders.retainRejection(
+                        IdempotencyRecord.ACCOUNT_ID.get(entry),
+                        IdempotencyRecord.MARKET_ID.get(entry),
+                        IdempotencyRecord.CLIENT_ORDER_ID.getAddress(entry),
+                        IdempotencyRecord.TERMS_HASH.get(entry),
+                        ResultCode.get((short) IdempotencyRecord.CODE.get(entry)));
+            }
             freeOldestEntry();
         }
     }
@@ -159,7 +196,8 @@ public final class IdempotencyTable {
                 IdempotencyRecord.ORDER_ID.get(entry));
     }
 
+    /** The key of a placement is its order id, and that of a rejection its request hash. */
     private int hashKey(int accountId, long requestHash, long orderId) {
-        return (int) HashIndex.mixKey(HashIndex.mixKey(HashIndex.mixKey(hashSeed, accountId), requestHash), orderId);
+        return (int) HashIndex.mixKey(HashIndex.mixKey(hashSeed, accountId), orderId == NO_ORDER_ID ? requestHash : orderId);
     }
 }

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
@@ -29,7 +31,10 @@ public final class ResultRecord {
     /** The word of the time, the code and the status. */
     static final Field.Int64 OUTCOME = new Field.Int64("outcome", TIME_MS.offset());
 
-    public static final int RETRY_FLAG = 0x80;
+    private static final int RETRY_FLAG = 0x80;
+    /** The {@link #CODE} of {@code DUPLICATE_CLIENT_ORDER_ID} with a null retry flag, which no other code has. */
+    private static final int UNCOMPARED_DUPLICATE = 0xFF;
+
     public static final int REASON_SHIFT = 3;
 
     static final int SLOT_BYTES = LAYOUT.getRecordBytes() - SEQUENCE.offset();
@@ -50,11 +55,19 @@ public final class ResultRecord {
     private ResultRecord() {}
 
     public static int getCode(long result) {
-        return CODE.get(result) & ~RETRY_FLAG;
+        int code = CODE.get(result);
+        return code == UNCOMPARED_DUPLICATE ? ResultCode.DUPLICATE_CLIENT_ORDER_ID.value() : code & ~RETRY_FLAG;
     }
 
-    public static boolean isRetry(long result) {
-        return (CODE.get(result) & RETRY_FLAG) != 0;
+    /** Returns the wire value of a {@link Flag}. */
+    public static int getRetryFlag(long result) {
+        int code = CODE.get(result);
+        return code == UNCOMPARED_DUPLICATE ? Flag.NULL_VAL.value() : code / RETRY_FLAG;
+    }
+
+    /** Must precede the result code, whose bits are added. */
+    public static void setRetryFlag(long result, Flag flag) {
+        CODE.set(result, flag == Flag.NULL_VAL ? UNCOMPARED_DUPLICATE : flag.value() * RETRY_FLAG);
     }
 
     public static int getStatus(long result) {

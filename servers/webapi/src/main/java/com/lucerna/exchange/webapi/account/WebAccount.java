@@ -28,6 +28,7 @@ public final class WebAccount {
     public final UserStream stream;
     public final ListenKeyLease listenKeyLease;
     public final MatchingCommands matchingCommands;
+    public final UnknownPlacements unknownPlacements;
     public final PlacedOrders placedOrders = new PlacedOrders();
 
     /** Bounds the memory of the lists of orders and positions that are being read or formatted. */
@@ -53,6 +54,7 @@ public final class WebAccount {
         this.timeouts = new CallTimeouts(group);
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
+        this.unknownPlacements = new UnknownPlacements(group);
         this.feed = new AccountFeed(group, options, stream, this::advanceListenKey);
         this.session = feed.session;
         this.matchingCommands = new MatchingCommands(session, timeouts, rules);

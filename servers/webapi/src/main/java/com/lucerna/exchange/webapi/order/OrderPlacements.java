@@ -1,5 +1,14 @@
 package com.lucerna.exchange.webapi.order;
 
+import java.util.concurrent.CompletionException;
+import java.util.Optional;
+import java.util.Iterator;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.ArrayList;
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeException;
@@ -52,27 +61,42 @@ final class OrderPlacements {
         return "web-" + HexFormat.of().formatHex(hash, 0, DERIVED_ID_HASH_BYTES) + "-" + index;
     }
 
-    /** Sends the orders together. */
+    /** Sends the orders together, except the retries of requests with an unknown outcome. */
     static List<CompletableFuture<Placement>> placeOrders(WebAccount account, List<NewOrder> orders) {
         var commands = new Commands();
+        List<Optional<CompletableFuture<Placement>>> retries = new ArrayList<>();
         for (NewOrder order : orders) {
-            commands.placeOrder(OrderParser.toRequest(order.order()));
-            account.placedOrders.addSubmission(
-                    order.order().clientOrderId(), order.order().marketId());
+            retries.add(account.unknownPlacements
+                    .findOutcome(order.order())
+                    .map(outcome -> outcome.isDone()
+                            ? outcome.thenCompose(result -> describeDuplicate(account, order, result, Flag.YES))
+                            : CompletableFuture.failedFuture(createUnknownError(order))));
+            if (retries.getLast().isEmpty()) {
+                commands.placeOrder(OrderParser.toRequest(order.order()));
+                account.placedOrders.addSubmission(
+                        order.order().clientOrderId(), order.order().marketId());
+            }
         }
-        List<CompletableFuture<CommandResult>> outcomes = account.session.submit(commands);
+        Iterator<CompletableFuture<CommandResult>> outcomes = commands.getCount() == 0
+                ? Collections.emptyIterator()
+                : account.session.submit(commands).iterator();
         return IntStream.range(0, orders.size())
-                .mapToObj(index -> describeOutcome(account, orders.get(index), outcomes.get(index)))
+                .mapToObj(index -> retries.get(index).orElseGet(() -> describeOutcome(account, orders.get(index), outcomes.next())))
                 .toList();
     }
 
     private static CompletableFuture<Placement> describeOutcome(
             WebAccount account, NewOrder order, CompletableFuture<CommandResult> outcome) {
-        return outcome.exceptionallyCompose(failure -> failure instanceof ExchangeException.OutcomeUnknown
-                        ? CompletableFuture.failedFuture(createUnknownError(order))
-                        : outcome)
-                .thenCompose(result -> describeResult(account, order, result)
-                        .thenApply(state -> new Placement(state, result.isRetry())));
+        return outcome.exceptionallyCompose(failure -> {
+                    if (failure instanceof ExchangeException.OutcomeUnknown unknown) {
+                        account.unknownPlacements.addOutcome(order.order(), unknown.getFinalOutcome());
+                        throw createUnknownError(order);
+                    }
+                    return outcome;
+                })
+                .thenCompose(result -> result.code() == ResultCode.DUPLICATE_CLIENT_ORDER_ID
+                        ? describeDuplicate(account, order, result, result.retryFlag())
+                        : describeResult(account, order, result).thenApply(state -> new Placement(state, false)));
     }
 
     private static ApiException createUnknownError(NewOrder order) {
@@ -84,19 +108,12 @@ final class OrderPlacements {
 
     private static CompletableFuture<OrderState> describeResult(
             WebAccount account, NewOrder order, CommandResult result) {
-        if (result.code() == ResultCode.DUPLICATE_CLIENT_ORDER_ID) {
-            checkRetry(order, result);
-        } else {
-            OrderResults.checkResult(result);
-            account.placedOrders.addOrder(
-                    result.orderId(),
-                    order.order().clientOrderId(),
-                    order.order().marketId());
-        }
+        OrderResults.checkResult(result);
+        account.placedOrders.addOrder(
+                result.orderId(), order.order().clientOrderId(), order.order().marketId());
         OrderState placed = order.order().withResult(result);
-        // A result has no amended price, no cut size of a cancelled order, and no reason before rules version 5.
-        boolean isComplete = !result.isRetry()
-                && result.timeMs() != 0
+        // A result has no cut size of a cancelled order, and no reason before rules version 5.
+        boolean isComplete = result.timeMs() != 0
                 && (result.status() != OrderStatus.CANCELLED
                         || (!placed.isReduceOnly() && placed.findCancelReason().isPresent()));
         return isComplete
@@ -104,20 +121,55 @@ final class OrderPlacements {
                 : OrderResults.readBack(account, result.orderId()).thenApply(known -> known.orElse(placed));
     }
 
-    private static void checkRetry(NewOrder order, CommandResult duplicate) {
+    /** {@code result} describes the earlier order with the client order id of {@code order}. */
+    private static CompletableFuture<Placement> describeDuplicate(
+            WebAccount account, NewOrder order, CommandResult result, Flag retryFlag) {
         // Two orders that are signed in the same millisecond look like one that is resent, so neither reading is safe.
         if (order.isIdDerived()) {
             throw new ApiException(
                     ApiException.DUPLICATE_CLIENT_ORDER_ID,
-                    "An identical request has placed orderId=" + duplicate.orderId()
+                    "An identical request has placed orderId=" + result.orderId()
                             + ", and this one placed nothing. Give each order a "
                             + order.dialect().clientIdName() + ".");
         }
-        if (!duplicate.isRetry()) {
-            throw new ApiException(
-                    ApiException.DUPLICATE_CLIENT_ORDER_ID,
-                    "DUPLICATE_CLIENT_ORDER_ID: orderId=" + duplicate.orderId()
-                            + " has this id, and this request placed nothing.");
+        CompletableFuture<Optional<OrderState>> original = switch (retryFlag) {
+            case YES -> OrderResults.readBack(account, result.orderId())
+                    .thenApply(known -> known.or(() -> Optional.of(order.order().withResult(result))));
+            case NO -> CompletableFuture.completedFuture(Optional.empty());
+            default -> readEqualOrder(account, order, result.orderId());
+        };
+        return original.thenApply(known -> new Placement(
+                known.orElseThrow(() -> new ApiException(
+                        ApiException.DUPLICATE_CLIENT_ORDER_ID,
+                        "DUPLICATE_CLIENT_ORDER_ID: orderId=" + result.orderId()
+                                + " has this id, and this request placed nothing.")),
+                true));
+    }
+
+    /** The engine has no request of an order from before rules version 5 or from over 10 minutes ago, so its present terms decide. */
+    private static CompletableFuture<Optional<OrderState>> readEqualOrder(WebAccount account, NewOrder order, long orderId) {
+        return account.session.readOrder(orderId, "").handle((known, failure) -> {
+            if (failure == null) {
+                return known.filter(state -> isSameRequest(state, order.order()));
+            }
+            if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof ExchangeException.QueryRejected) {
+                return Optional.empty();
+            }
+            throw createUnknownError(order);
+        });
+    }
+
+    private static boolean isSameRequest(OrderState known, OrderState requested) {
+        OrderRequest original = OrderParser.toRequest(known.withTerms(
+                known.priceTicks(), known.requestedLots() == 0 ? known.quantityLots() : known.requestedLots()));
+        if (known.triggerKind() == TriggerKind.NULL_VAL && known.triggerPriceTicks() == requested.triggerPriceTicks()) {
+            // Rules version 2 reports no trigger kind and no self-trade mode.
+            original.setTrigger(requested.triggerKind(), known.triggerPriceTicks()).setSelfTradeMode(requested.selfTradeMode());
         }
+        return Arrays.equals(encodeRequest(original), encodeRequest(OrderParser.toRequest(requested)));
+    }
+
+    private static byte[] encodeRequest(OrderRequest request) {
+        return new Commands().placeOrder(request).getList().toByteArray();
     }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call does what it says or is an error, and the calls of one connection take effect in order. */
 @ParameterizedClass(name = "rulesVersion={0}")
-@ValueSource(ints = {3, 4})
+@ValueSource(ints = {3, 4, 5})
 class CallEffectTest {
     private static final String STOP = "symbol=M1&side=BUY&type=STOP&quantity=1&price=5&triggerPrice=9&clientAlgoId=";
     private static final String AMEND = "symbol=M1&side=BUY&quantity=1&price=6&origClientOrderId=";
@@ -189,15 +189,44 @@ class CallEffectTest {
                 .isEqualTo(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsTheOriginalAsARetryOnlyForEqualTerms(boolean hasHandoff) throws IOException {
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().has("isRetry")).isFalse();
+        orders.rulesVersion = hasHandoff ? 5 : rulesVersion;
+
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().toString()).contains("\"orderId\":1,", "\"isRetry\":true");
+        assertThat(sendCall("POST", "v1/order", ORDER.replace("price=5", "price=6") + "a").getCode())
+                .isEqualTo(ApiException.DUPLICATE_CLIENT_ORDER_ID);
+        assertThat(orders.effects).containsExactly("place a");
+    }
+
     @Test
-    void reportsNoSuccessForASecondOrderWithTheIdAndTermsOfTheFirst() throws IOException {
+    void reportsNoFailureForARetryWhoseReadIsRefused() throws IOException {
+        sendCall("POST", "v1/order", ORDER + "a");
+        fixture.shard.isReadRateLimited = true;
+
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().path("code").asInt(0))
+                .isEqualTo(rulesVersion < 5 ? ApiException.OUTCOME_UNKNOWN : 0);
+    }
+
+    @Test
+    void recognizesTheRetryOfAKeyThatMayNotReadFromRulesVersion5() throws IOException {
+        fixture.shard.hasReadScope = false;
         sendCall("POST", "v1/order", ORDER + "a");
 
-        int status = sendCall("POST", "v1/order", ORDER + "a").status();
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().path("code").asInt(0))
+                .isEqualTo(rulesVersion < 5 ? ApiException.DUPLICATE_CLIENT_ORDER_ID : 0);
+    }
 
-        assertThat(status != 200 || orders.effects.size() == 2)
-                .as("a second order is placed or refused")
-                .isTrue();
+    @Test
+    void sendsNoRetryWhileTheOutcomeOfTheFirstAttemptIsUnknown() throws IOException {
+        fixture.shard.isOutcomeUnknown = true;
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
+        fixture.shard.isOutcomeUnknown = false;
+
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
+        assertThat(orders.effects).isEmpty();
     }
 
     private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {

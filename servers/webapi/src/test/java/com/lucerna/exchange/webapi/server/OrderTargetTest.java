@@ -75,7 +75,7 @@ class OrderTargetTest {
     }
 
     @ParameterizedTest(name = "rulesVersion={0}")
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {3, 4, 5})
     void namesTheTermThatDiffers(int rulesVersion) throws Exception {
         orders.rulesVersion = rulesVersion;
         orders.addOrder(1, "a", 5, 0);
@@ -98,7 +98,7 @@ class OrderTargetTest {
     }
 
     @ParameterizedTest(name = "rulesVersion={0}")
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {3, 4, 5})
     void describesAnOrderThatIsNamedByItsId(int rulesVersion) throws Exception {
         orders.rulesVersion = rulesVersion;
         orders.addOrder(1, "a", 5, 0);

@@ -39,6 +39,7 @@ final class ScriptedOrders {
         long priceTicks;
         long triggerPriceTicks;
         OrderStatus status;
+        int rulesVersion;
     }
 
     /** Each command that took effect, as its verb and the order's client order id. */
@@ -57,6 +58,7 @@ final class ScriptedOrders {
         order.priceTicks = priceTicks;
         order.triggerPriceTicks = triggerPriceTicks;
         order.status = triggerPriceTicks == 0 ? OrderStatus.OPEN : OrderStatus.UNTRIGGERED;
+        order.rulesVersion = rulesVersion;
         orders.add(order);
         return order;
     }
@@ -129,6 +131,8 @@ final class ScriptedOrders {
             int marketId, String clientOrderId, long priceTicks, long triggerPriceTicks, ResultEncoder result) {
         Optional<Order> known = findOrder(0, clientOrderId);
         if (known.isPresent()) {
+            boolean isEqual = known.get().marketId == marketId && known.get().priceTicks == priceTicks && known.get().triggerPriceTicks == triggerPriceTicks;
+            result.isRetry(known.get().rulesVersion < 5 ? Flag.NULL_VAL : isEqual ? Flag.YES : Flag.NO);
             describeOrder(known.get(), result.code(ResultCode.DUPLICATE_CLIENT_ORDER_ID));
         } else {
             effects.add("place " + clientOrderId);

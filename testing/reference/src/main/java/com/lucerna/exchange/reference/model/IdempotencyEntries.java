@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.ArrayDeque;
@@ -10,7 +11,7 @@ import java.util.Optional;
 
 /** The results of web orders, from rules version 5. It compares whole requests where the production engine compares hashes. */
 final class IdempotencyEntries {
-    private record Entry(int accountId, String request, long orderId, ResultCode code, long expireTimeMs) {}
+    private record Entry(Order order, String request, ResultCode code, long expireTimeMs) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final ExchangeState state;
@@ -19,19 +20,27 @@ final class IdempotencyEntries {
         this.state = state;
     }
 
-    Optional<ResultCode> findResult(Account account, EncodedMessage message, long orderId) {
+    Optional<ResultCode> findRejection(Account account, EncodedMessage message) {
         String request = formatRequest(message);
         return entries.stream()
-                .filter(entry -> entry.accountId == account.id
-                        && entry.orderId == orderId
+                .filter(entry -> entry.order.account.id == account.id
+                        && entry.order.id == 0
                         && entry.request.equals(request)
                         && !isExpired(entry))
                 .map(Entry::code)
                 .findFirst();
     }
 
-    void addResult(Account account, EncodedMessage message, long orderId, ResultCode code) {
-        entries.addLast(new Entry(account.id, formatRequest(message), orderId, code, getServiceMs() + 600_000));
+    Flag compareRequest(Order order, EncodedMessage message) {
+        return entries.stream()
+                .filter(entry -> entry.order.id == order.id && !isExpired(entry))
+                .map(entry -> entry.request.equals(formatRequest(message)) ? Flag.YES : Flag.NO)
+                .findFirst()
+                .orElse(Flag.NULL_VAL);
+    }
+
+    void addResult(Order order, EncodedMessage message, ResultCode code) {
+        entries.addLast(new Entry(order, formatRequest(message), code, getServiceMs() + 600_000));
     }
 
     boolean isFull() {
@@ -40,10 +49,10 @@ final class IdempotencyEntries {
 
     boolean hasRoomForRejection(Account account) {
         List<Entry> rejections =
-                entries.stream().filter(entry -> entry.orderId == 0).toList();
+                entries.stream().filter(entry -> entry.order.id == 0).toList();
         return (!state.hasMemoryPressure && rejections.size() < 1 << 25)
                 || rejections.stream()
-                                .filter(entry -> entry.accountId == account.id)
+                                .filter(entry -> entry.order.account.id == account.id)
                                 .count()
                         < 256;
     }
@@ -56,7 +65,10 @@ final class IdempotencyEntries {
                 .forEach(_ -> entries.removeFirst());
     }
 
-    void removeAllEntries() {
+    void moveRejections(OrderRegistry registry) {
+        entries.stream()
+                .filter(entry -> entry.order.id == 0 && !isExpired(entry))
+                .forEach(entry -> registry.retainRejection(entry.order, entry.code));
         entries.clear();
     }
 

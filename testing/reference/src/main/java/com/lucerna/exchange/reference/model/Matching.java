@@ -118,11 +118,13 @@ final class Matching {
                 && !canRemainderTrade(order, order.account, order.priceTicks, order.getRemainingLots())) {
             stopReason = OrderReason.MARGIN;
         }
-        if (restReason == OrderReason.TRIGGERED
-                && order.getRemainingLots() > 0
+        if (order.getRemainingLots() > 0
                 && keepsRemainder(order, stopReason == null ? OrderReason.UNFILLED_REMAINDER : stopReason)) {
             deferOrder(order);
-            if (hasTraded) {
+            if (listedPriceTicks != 0) {
+                events.emitBookEvent(order, BookAction.REMOVE, listedPriceTicks);
+                events.emitOrderEvent(order, restReason);
+            } else if (hasTraded) {
                 events.emitOrderEvent(order, OrderReason.TRADED);
             }
         } else {

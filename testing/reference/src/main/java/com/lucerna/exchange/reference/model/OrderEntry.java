@@ -62,9 +62,7 @@ final class OrderEntry {
             return Outcome.describeOrder(ResultCode.DUPLICATE_CLIENT_ORDER_ID, duplicate)
                     .withDetails(
                             duplicate.getVisibleReason(),
-                            idempotency
-                                    .findResult(account, message, duplicate.id)
-                                    .isPresent());
+                            idempotency.compareRequest(duplicate, message));
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
         order.isFromWebApi = Arithmetic.isInRange(slot, 256, 32_767)
@@ -74,10 +72,10 @@ final class OrderEntry {
             return enterOrder(order);
         }
         ResultCode earlierCode = idempotency
-                .findResult(account, message, 0)
+                .findRejection(account, message)
                 .orElse(account.rejectionsByTerms.getOrDefault(order.listTerms(), ResultCode.OK));
         if (earlierCode != ResultCode.OK) {
-            return Outcome.createFromCode(earlierCode, 0).withDetails(OrderReason.PLACED, true);
+            return Outcome.createFromCode(earlierCode, 0).withDetails(OrderReason.PLACED, Flag.YES);
         }
         require(!idempotency.isFull(), ResultCode.NOT_EXECUTED);
         order.isUnderPressure = state.hasMemoryPressure;
@@ -85,13 +83,13 @@ final class OrderEntry {
         try {
             Outcome outcome = enterOrder(order);
             if (state.hasRules(RulesVersion.V5)) {
-                idempotency.addResult(account, message, order.id, ResultCode.OK);
+                idempotency.addResult(order, message, ResultCode.OK);
             }
             return outcome;
         } catch (Rejection rejection) {
             if (state.hasRules(RulesVersion.V5)) {
                 require(idempotency.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
-                idempotency.addResult(account, message, 0, rejection.getCode());
+                idempotency.addResult(createOrder(account, order.market, request), message, rejection.getCode());
             } else {
                 require(registry.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
                 registry.retainRejection(createOrder(account, order.market, request), rejection.getCode());

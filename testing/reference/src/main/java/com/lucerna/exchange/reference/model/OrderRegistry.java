@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -213,7 +214,7 @@ final class OrderRegistry {
             }
         }
         state.sessions.forEach(session -> session.results.replaceAll((_, result) -> new Session.StoredResult(
-                result.position(), result.timeMs(), result.outcome().withDetails(OrderReason.PLACED, false))));
+                result.position(), result.timeMs(), result.outcome().withDetails(OrderReason.PLACED, Flag.NO))));
     }
 
     /** Drops what rules version 2 does not keep. */

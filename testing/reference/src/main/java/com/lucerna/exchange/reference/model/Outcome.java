@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -13,17 +14,17 @@ record Outcome(
         long remainingLots,
         long value,
         OrderReason reason,
-        boolean isRetry) {
+        Flag retryFlag) {
     static Outcome createFromCode(ResultCode code, long value) {
-        return new Outcome(code, OrderStatus.NONE, 0, 0, 0, value, OrderReason.PLACED, false);
+        return new Outcome(code, OrderStatus.NONE, 0, 0, 0, value, OrderReason.PLACED, Flag.NO);
     }
 
     static Outcome describeRejection(ResultCode code, long fieldId, long commandIndex) {
-        return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, commandIndex, OrderReason.PLACED, false);
+        return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, commandIndex, OrderReason.PLACED, Flag.NO);
     }
 
     static Outcome describeListenKey(int generation, long remainingMs) {
-        return new Outcome(ResultCode.OK, OrderStatus.NONE, generation, 0, 0, remainingMs, OrderReason.PLACED, false);
+        return new Outcome(ResultCode.OK, OrderStatus.NONE, generation, 0, 0, remainingMs, OrderReason.PLACED, Flag.NO);
     }
 
     static Outcome describeOrder(ResultCode code, Order order) {
@@ -36,10 +37,10 @@ record Outcome(
                 remainingLots,
                 order.filledNotional,
                 order.getVisibleReason(),
-                false);
+                Flag.NO);
     }
 
-    Outcome withDetails(OrderReason newReason, boolean newIsRetry) {
-        return new Outcome(code, status, orderId, filledLots, remainingLots, value, newReason, newIsRetry);
+    Outcome withDetails(OrderReason newReason, Flag newRetryFlag) {
+        return new Outcome(code, status, orderId, filledLots, remainingLots, value, newReason, newRetryFlag);
     }
 }

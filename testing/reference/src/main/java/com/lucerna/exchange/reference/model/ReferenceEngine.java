@@ -206,7 +206,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public void setRulesVersion(int rulesVersion) {
         if (Math.min(state.rulesVersion, rulesVersion) < RulesVersion.V5) {
             registry.clearVersion5Fields();
-            idempotency.removeAllEntries();
+            idempotency.moveRejections(registry);
         }
 
         if (rulesVersion < RulesVersion.V5) {

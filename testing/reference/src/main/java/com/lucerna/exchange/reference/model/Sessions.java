@@ -308,6 +308,6 @@ final class Sessions {
                         .timeMs(result.timeMs())
                         .workCount(state.workCount)
                         .reason(outcome.reason())
-                        .isRetry(outcome.isRetry() ? Flag.YES : Flag.NO));
+                        .isRetry(outcome.retryFlag()));
     }
 }

@@ -41,7 +41,7 @@ final class LegacyRejections {
     }
 
     /** Snapshots hold the result, so this function is part of the rules. */
-    private static long hashTerms(long message, int attributes) {
+    static long hashTerms(long message, int attributes) {
         boolean isConditional = WireFields.TEMPLATE_ID.get(message) == PlaceConditionalOrderDecoder.TEMPLATE_ID;
         long triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
         long hash = mixTerm(

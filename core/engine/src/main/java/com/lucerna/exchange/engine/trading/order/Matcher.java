@@ -85,16 +85,19 @@ public final class Matcher {
         } else if (closeReason == null && hasTraded && !canRemainderTrade(order, position, market)) {
             closeReason = OrderReason.MARGIN;
         }
+        if (closeReason != null && oldPriceTicks != 0) {
+            events.emitBookEvent(market, BookAction.REMOVE, order, oldPriceTicks, 0);
+        }
         if (closeReason == null) {
             restOrder(order, market, restReason);
-        } else if (restReason == OrderReason.TRIGGERED
-                && StopRemainders.shouldKeep(state, margin, order, closeReason)) {
+        } else if (restReason != OrderReason.PLACED && StopRemainders.shouldKeep(state, margin, order, closeReason)) {
             StopRemainders.keepRemainder(state, order, market);
-            if (hasTraded) {
-                events.emitOrderEvent(order, OrderRecord.STATUS_UNTRIGGERED, OrderReason.TRADED);
+            if (hasTraded || oldPriceTicks != 0) {
+                events.emitOrderEvent(order, OrderRecord.STATUS_UNTRIGGERED, oldPriceTicks == 0 ? OrderReason.TRADED : restReason);
             }
+            result.describeOrder(order, OrderRecord.STATUS_UNTRIGGERED);
         } else {
-            closeTaker(order, market, closeReason, oldPriceTicks);
+            closeTaker(order, market, closeReason);
         }
         if (stepCount > 0 || (attributes & OrderRecord.REDUCE_ONLY) != 0) {
             trimCounterparties(market);
@@ -258,11 +261,8 @@ public final class Matcher {
         result.describeOrder(order, OrderRecord.STATUS_OPEN);
     }
 
-    private void closeTaker(long order, Market market, OrderReason reason, int oldPriceTicks) {
+    private void closeTaker(long order, Market market, OrderReason reason) {
         int status = reason == OrderReason.TRADED ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_CANCELLED;
-        if (oldPriceTicks != 0) {
-            events.emitBookEvent(market, BookAction.REMOVE, order, oldPriceTicks, 0);
-        }
         events.emitOrderEvent(order, status, reason);
         result.describeOrder(order, status, reason);
         openOrders.closeOrder(order, market, status, reason);

@@ -137,9 +137,7 @@ public final class OrderCommands {
 
     private ResultCode describeDuplicate(long message, int accountId, long order) {
         result.describeOrder(order, openOrders.getVisibleStatus(order), openOrders.getVisibleReason(order));
-        if (idempotency.findResult(accountId, hashRequest(message), OrderRecord.ORDER_ID.get(order)) != null) {
-            result.markRetry();
-        }
+        result.setRetryFlag(idempotency.compareRequest(accountId, hashRequest(message), OrderRecord.ORDER_ID.get(order)));
         return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
     }
 
@@ -153,12 +151,12 @@ public final class OrderCommands {
      */
     private ResultCode placeWebOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
         long requestHash = hashRequest(message);
-        ResultCode code = idempotency.findResult(accountId, requestHash, IdempotencyTable.NO_ORDER_ID);
+        ResultCode code = idempotency.findRejection(accountId, requestHash);
         if (code == null) {
             code = legacyRejections.findRejection(message, accountId, attributes, clientOrderId);
         }
         if (code != null) {
-            result.markRetry();
+            result.setRetryFlag(Flag.YES);
             return code;
         }
         if (idempotency.isFull() || (state.hasMemoryPressure && isAtPressureLimit(accountId, market, attributes))) {
@@ -172,10 +170,13 @@ public final class OrderCommands {
                     : legacyRejections.retainRejection(
                             message, accountId, attributes, clientOrderId, code, state.hasMemoryPressure);
         }
-        if (code != ResultCode.OK && !idempotency.hasRoomForRejection(accountId, state.hasMemoryPressure)) {
+        if (code == ResultCode.OK) {
+            idempotency.addOrder(accountId, requestHash, result.getOrderId());
+        } else if (idempotency.hasRoomForRejection(accountId, state.hasMemoryPressure)) {
+            idempotency.addRejection(accountId, requestHash, code, market.id, clientOrderId, LegacyRejections.hashTerms(message, attributes));
+        } else {
             return ResultCode.NOT_EXECUTED;
         }
-        idempotency.addResult(accountId, requestHash, result.getOrderId(), code);
         return code;
     }
 

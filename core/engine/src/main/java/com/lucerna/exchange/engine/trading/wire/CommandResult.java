@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading.wire;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
@@ -47,9 +48,9 @@ public final class CommandResult {
         ResultRecord.VALUE.set(record, remainingMs);
     }
 
-    public void markRetry() {
+    public void setRetryFlag(Flag flag) {
         if (state.getRules().hasIdempotencyTable()) {
-            ResultRecord.CODE.set(record, ResultRecord.RETRY_FLAG);
+            ResultRecord.setRetryFlag(record, flag);
         }
     }
 

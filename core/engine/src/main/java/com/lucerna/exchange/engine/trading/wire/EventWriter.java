@@ -117,7 +117,7 @@ public final class EventWriter {
         putLong(block + ResultEncoder.timeMsEncodingOffset(), ResultRecord.TIME_MS.get(record));
         putInt(block + ResultEncoder.workCountEncodingOffset(), workCount);
         putByte(block + ResultEncoder.reasonEncodingOffset(), ResultRecord.getReason(record));
-        putByte(block + ResultEncoder.isRetryEncodingOffset(), ResultRecord.isRetry(record) ? 1 : 0);
+        putByte(block + ResultEncoder.isRetryEncodingOffset(), ResultRecord.getRetryFlag(record));
     }
 
     /** Returns the event's sequence number. */
