@@ -69,6 +69,22 @@ class ExportCommandTest {
         }
     }
 
+    @Test
+    void printsAndExportsTheReasonOfAnUnfilledOrder() {
+        try (ExchangeClient trader = exchange.connectNewTrader()) {
+            int accountId = trader.getAccount().accountId();
+            assertThat(runCommand("order", "place", "TEST-USD", "sell", "0.003", "--key", accountId).expectSuccess())
+                    .contains("CANCELLED filled=0.000 remaining=0.000 reason=UNFILLED_REMAINDER");
+            Waits.waitUntil(
+                    "the archive answers",
+                    TestExchange.TIMEOUT,
+                    () -> runCommand("history", "orders", "--account", accountId).exitCode() == 0);
+
+            assertThat(runCommand("history", "orders", "--account", accountId).expectSuccess())
+                    .contains(",CANCELLED,0.00,UNFILLED_REMAINDER\r\n");
+        }
+    }
+
     /** Only a child process has the real {@code System.out}, which catches the exception of a failed write. */
     @ParameterizedTest
     @ValueSource(strings = {"statement --key KEY", "admin show-key KEY", "cluster status", "admin revoke-key KEY"})
