@@ -38,6 +38,17 @@ final class MarketTimeIndex {
         return entries.isEmpty() ? NO_TIME : entries.getFirstMajor();
     }
 
+    /** Writes the ids of at most {@code maxCount} markets whose time is before {@code endTimeMs}, and returns their count. */
+    int listMarketsBefore(long endTimeMs, int[] marketIds, int maxCount) {
+        int count = 0;
+        for (long node = entries.getFirstNode();
+                count < maxCount && node != Table.NO_RECORD && SortedIndex.getMajor(node) < endTimeMs;
+                node = entries.findNextNode(node)) {
+            marketIds[count++] = SortedIndex.getValue(node);
+        }
+        return count;
+    }
+
     /** Returns whether {@code filter} accepts the id of a market whose time is before {@code endTimeMs}. */
     boolean hasMarketBefore(long endTimeMs, IntPredicate filter) {
         long node = entries.getFirstNode();

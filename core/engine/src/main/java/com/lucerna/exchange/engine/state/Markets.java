@@ -179,6 +179,11 @@ public final class Markets {
         return nowMs <= allLiveUntilMs;
     }
 
+    /** Writes the ids of at most {@code maxCount} markets that can have positions and are not live, and returns their count. */
+    public int listNonLiveMarkets(long nowMs, int[] marketIds, int maxCount) {
+        return liveTimes.listMarketsBefore(nowMs, marketIds, maxCount);
+    }
+
     private void indexLiveTime(Market market) {
         boolean canHavePositions = market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
         liveTimes.setTime(market.id, canHavePositions ? market.getLiveUntilMs() : MarketTimeIndex.NO_TIME);

@@ -34,6 +34,7 @@ public final class MarginCalculator {
     private final AccountState accounts;
     private final Markets markets;
 
+    private final int[] nonLiveMarketIds = new int[EngineLimits.MAX_MARKET_ID];
     private final int[] positionIndexes = AccountState.createPositionList();
 
     public MarginCalculator(ExchangeState state) {
@@ -196,7 +197,7 @@ public final class MarginCalculator {
         }
         boolean needsFullCollateral =
                 !markets.areAllLive(state.getSteadyMs()) && state.getRules().requiresNonLiveCollateral();
-        if (!needsFullCollateral
+        if ((!needsFullCollateral || hasOnlyLivePrices(account, market))
                 && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
                 && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
             return true;
@@ -260,8 +261,12 @@ public final class MarginCalculator {
                 && minEquity <= MAX_BOUND_ERROR / 2
                 && AccountRecord.MAX_GROSS_NOTIONAL.get(account)
                         <= EngineLimits.MAX_ACCOUNT_NOTIONAL - EngineLimits.MAX_NOTIONAL
-                && (markets.areAllLive(state.getSteadyMs())
-                        || (market.isLive(state.getSteadyMs()) && computeNonLiveNotional(account) == 0));
+                && hasOnlyLivePrices(account, market);
+    }
+
+    private boolean hasOnlyLivePrices(long account, Market market) {
+        return markets.areAllLive(state.getSteadyMs())
+                || (market.isLive(state.getSteadyMs()) && computeNonLiveNotional(account) == 0);
     }
 
     public boolean hasNonLivePosition(long account) {
@@ -295,9 +300,18 @@ public final class MarginCalculator {
                 : 0;
     }
 
-    /** Returns the notional of the account's positions in markets that are not live. */
+    /** Returns the notional of the account's positions in markets that are not live. It visits the shorter of the two lists. */
     public long computeNonLiveNotional(long account) {
         long notional = 0;
+        int positionCount = AccountRecord.POSITION_COUNT.get(account);
+        int marketCount = markets.listNonLiveMarkets(state.getSteadyMs(), nonLiveMarketIds, positionCount);
+        if (marketCount < positionCount) {
+            for (int i = 0; i < marketCount; i++) {
+                long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), nonLiveMarketIds[i]);
+                notional += computeCollateral(markets.getMarket(nonLiveMarketIds[i]), PositionRecord.LOTS.get(position));
+            }
+            return notional;
+        }
         for (int marketId = 0;
                 (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             Market market = markets.getMarket(marketId);
