@@ -212,3 +212,18 @@ A model that wrote none of these changes read them. Its verdicts are model-label
 | `LogClockTest`: the step of one second moves all clocks | Right, since the filter now runs on the median. A case for the own clock alone was added |
 | `LogClockRestartTest`, `StepFilterTest` | As strict: an internal flag gave way to the exact time, and an expected failure now passes |
 | `ClockJumpTest`, `ClockDifferentialTest`, the clock step of `CancelOnDisconnectTest` | Stricter: more rules versions, and an expected failure now passes |
+
+## Stops, entry checks and retries under rules version 5
+
+An independent model tester compared these tests with b9a7f895. The repairs are its own.
+
+| Change | Verdict |
+| --- | --- |
+| `binance-scenarios.js`: a retry without a majority expected -1008 | **Weaker**, and restored to -1007 |
+| `OrderPlacementsTest` was deleted | **Weaker**. `CallEffectTest` has its three cases under rules 3 to 5, with one kind of refused read instead of each |
+| `CallEffectTest`: a second order with the id and terms of the first | It passed only because the scripted shard marked no retry. Its replacement requires `isRetry` and one placement |
+| Six cases of `StopAfterOutageScenarioTest` ran only under rules 4 | **Weaker**, and each now runs under rules 5, where the remainder must also stay. A partial fill waits 0 s instead of 5 s without an outage. After one it waits exactly the grace period of 30 s, since no trigger may follow from mixed prices |
+| `BoundaryTest`: a rejection instead of a cancel | As strict, at the same price |
+| `BoundedWorkTest`: 21 stops in a slice instead of 31 | As strict: the budget is the same, and each stop now takes a step |
+| `DifferentialTest` requires fewer reasons | As strict: `StopRemainderScenarioTest` has the two that are left out, and rules 5 do not emit `TRIGGER_REJECTED` |
+| `DeferredTriggerDifferentialTest`, `WebApiTest`, `ExportCommandTest` | Stricter |

@@ -77,3 +77,17 @@ rules was the alternative. Without the cache, a retry that meets no majority is 
 
 The web API's part went from 232 lines to 123. The engine grew by 304, because the rejections of rules version 4 must stay for its
 replay. The estimate was 300 fewer in all.
+
+### What an independent model tester found
+
+A client placed four kinds of REST order through a live upgrade from b9a7f895, a restart and a handoff back to rules version 4, and retried each after every step.
+
+| Finding | Repair |
+| --- | --- |
+| All 261 retries of orders from before the handoff were -4116, and so is every retry under earlier rules | `isRetry` is null if the order has no entry. The gateway then encodes the order as a command, and compares the bytes |
+| A retry without a majority was -1008 while its first attempt was under way | The gateway keeps the pending outcome again, under the whole request |
+| A rejection was lost in a return to rules version 4, so its retry executed | Its entry has what that version's record needs. That takes 128 bytes instead of 64; a second table would have needed a second snapshot section |
+
+So the table replaced one of the three mechanisms, and two stay in a form that lists no terms. A return to rules version 3 still loses rejections, because it has none.
+A wrong guess: that gateways of two releases encode one order with different headers. A header has the last version that changed its message. A release that
+adds a field to an order must keep the old bytes for orders without it, or a rejection through an old gateway will not match its retry.

@@ -30,5 +30,21 @@ markets that are not live, and applies to reducing orders. All four seeds of `En
 The dry run and the reference engine counted steps differently: the production engine left out the removal of a reduce-only maker order's
 excess. So a fill-or-kill order at its step limit could fill in part. Earlier rules keep that, for their replay.
 
-With the close reasons, the engine grew by 386 lines; the deadline stays for rules version 4 in `LegacyTriggerDeferral`. The bound's time
-was not measured. While any market is not live, it also visits each of the account's positions.
+With the close reasons, the engine grew by 386 lines; the deadline stays for rules version 4 in `LegacyTriggerDeferral`.
+
+## What an independent model tester found
+
+An amend of a fired stop still cancelled its remainder; it now stays. Expiry, a smaller position, a price report in every batch and a snapshot after
+every batch showed no fault. On real processes, REST and history showed a partly filled stop correctly, and it filled after a restart.
+
+One halted market made each order visit all of its account's positions. The check now visits the markets that are not live if they are fewer,
+and the fill check takes its shortcut for an account without a position in them. Nanoseconds for an IOC order that fills nothing, with the test driver,
+as the range of three alternating medians on a loaded machine:
+
+| Positions | All live | One halted, before | One halted, after |
+| --- | --- | --- | --- |
+| 8 | 214 to 229 | 326 to 348 | 157 to 166 |
+| 256 | 163 to 614 | 9,113 to 9,400 | 163 to 511 |
+| 2,047 | 193 to 207 | 85,240 to 109,901 | 220 to 226 |
+
+An account with a position in a market that is not live still takes the exact check, which visits all its positions.

@@ -22,5 +22,5 @@ The 10 minutes cannot be unbounded either. An id is any 36 characters, so reject
 order. The archive has the ids, but a lookup there would stop trading whenever no archive is current. Any finite time leaves the same case at its end.
 The binary protocol has neither fault, because its requests are numbered.
 
-**Test.** `CallEffectTest.reportsNoSuccessForASecondOrderWithTheIdAndTermsOfTheFirst` is an expected failure.
+**Test.** `CallEffectTest.returnsTheOriginalAsARetryOnlyForEqualTerms`.
 `KnownOrderScenarioTest.orderOfTheWebApiIsKnownForTenMinutes` shows the end of the retention.

@@ -1,9 +1,9 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.protocol.Limits;
 import java.util.List;
 
 /** An entry of the {@link IdempotencyTable}. Only its link changes after its creation. */
@@ -27,8 +27,8 @@ public final class IdempotencyRecord {
     static final Field.Bytes CLIENT_ORDER_ID = LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
     static final Field.Int64 TERMS_HASH = LAYOUT.addInt64("termsHash");
 
-    public static final RecordCodec CODEC =
-            new RecordCodec(List.of(ACCOUNT_ID, REQUEST_HASH, ORDER_ID, CODE, EXPIRE_TIME_MS, MARKET_ID, CLIENT_ORDER_ID, TERMS_HASH));
+    public static final RecordCodec CODEC = new RecordCodec(
+            List.of(ACCOUNT_ID, REQUEST_HASH, ORDER_ID, CODE, EXPIRE_TIME_MS, MARKET_ID, CLIENT_ORDER_ID, TERMS_HASH));
 
     private IdempotencyRecord() {}
 }

@@ -1,10 +1,10 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +99,8 @@ public final class IdempotencyTable {
     }
 
     /** The last three parameters are those of {@link KnownOrders#retainRejection}. */
-    public void addRejection(int accountId, long requestHash, ResultCode code, int marketId, long clientOrderId, long termsHash) {
+    public void addRejection(
+            int accountId, long requestHash, ResultCode code, int marketId, long clientOrderId, long termsHash) {
         long entry = addEntry(accountId, requestHash, NO_ORDER_ID, code);
         IdempotencyRecord.MARKET_ID.set(entry, marketId);
         ClientOrderIds.copyId(clientOrderId, IdempotencyRecord.CLIENT_ORDER_ID.getAddress(entry));
@@ -198,6 +199,7 @@ public final class IdempotencyTable {
 
     /** The key of a placement is its order id, and that of a rejection its request hash. */
     private int hashKey(int accountId, long requestHash, long orderId) {
-        return (int) HashIndex.mixKey(HashIndex.mixKey(hashSeed, accountId), orderId == NO_ORDER_ID ? requestHash : orderId);
+        return (int)
+                HashIndex.mixKey(HashIndex.mixKey(hashSeed, accountId), orderId == NO_ORDER_ID ? requestHash : orderId);
     }
 }

@@ -1,29 +1,29 @@
 package com.lucerna.exchange.webapi.order;
 
-import java.util.concurrent.CompletionException;
-import java.util.Optional;
-import java.util.Iterator;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.ArrayList;
-import com.lucerna.exchange.client.OrderRequest;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.Hmac;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -81,7 +81,8 @@ final class OrderPlacements {
                 ? Collections.emptyIterator()
                 : account.session.submit(commands).iterator();
         return IntStream.range(0, orders.size())
-                .mapToObj(index -> retries.get(index).orElseGet(() -> describeOutcome(account, orders.get(index), outcomes.next())))
+                .mapToObj(index -> retries.get(index)
+                        .orElseGet(() -> describeOutcome(account, orders.get(index), outcomes.next())))
                 .toList();
     }
 
@@ -133,8 +134,10 @@ final class OrderPlacements {
                             + order.dialect().clientIdName() + ".");
         }
         CompletableFuture<Optional<OrderState>> original = switch (retryFlag) {
-            case YES -> OrderResults.readBack(account, result.orderId())
-                    .thenApply(known -> known.or(() -> Optional.of(order.order().withResult(result))));
+            case YES ->
+                OrderResults.readBack(account, result.orderId())
+                        .thenApply(known ->
+                                known.or(() -> Optional.of(order.order().withResult(result))));
             case NO -> CompletableFuture.completedFuture(Optional.empty());
             default -> readEqualOrder(account, order, result.orderId());
         };
@@ -147,12 +150,14 @@ final class OrderPlacements {
     }
 
     /** The engine has no request of an order from before rules version 5 or from over 10 minutes ago, so its present terms decide. */
-    private static CompletableFuture<Optional<OrderState>> readEqualOrder(WebAccount account, NewOrder order, long orderId) {
+    private static CompletableFuture<Optional<OrderState>> readEqualOrder(
+            WebAccount account, NewOrder order, long orderId) {
         return account.session.readOrder(orderId, "").handle((known, failure) -> {
             if (failure == null) {
                 return known.filter(state -> isSameRequest(state, order.order()));
             }
-            if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof ExchangeException.QueryRejected) {
+            if ((failure instanceof CompletionException ? failure.getCause() : failure)
+                    instanceof ExchangeException.QueryRejected) {
                 return Optional.empty();
             }
             throw createUnknownError(order);
@@ -164,7 +169,8 @@ final class OrderPlacements {
                 known.priceTicks(), known.requestedLots() == 0 ? known.quantityLots() : known.requestedLots()));
         if (known.triggerKind() == TriggerKind.NULL_VAL && known.triggerPriceTicks() == requested.triggerPriceTicks()) {
             // Rules version 2 reports no trigger kind and no self-trade mode.
-            original.setTrigger(requested.triggerKind(), known.triggerPriceTicks()).setSelfTradeMode(requested.selfTradeMode());
+            original.setTrigger(requested.triggerKind(), known.triggerPriceTicks())
+                    .setSelfTradeMode(requested.selfTradeMode());
         }
         return Arrays.equals(encodeRequest(original), encodeRequest(OrderParser.toRequest(requested)));
     }

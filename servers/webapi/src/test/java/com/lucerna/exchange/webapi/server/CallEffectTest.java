@@ -192,11 +192,14 @@ class CallEffectTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void returnsTheOriginalAsARetryOnlyForEqualTerms(boolean hasHandoff) throws IOException {
-        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().has("isRetry")).isFalse();
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().has("isRetry"))
+                .isFalse();
         orders.rulesVersion = hasHandoff ? 5 : rulesVersion;
 
-        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().toString()).contains("\"orderId\":1,", "\"isRetry\":true");
-        assertThat(sendCall("POST", "v1/order", ORDER.replace("price=5", "price=6") + "a").getCode())
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().toString())
+                .contains("\"orderId\":1,", "\"isRetry\":true");
+        assertThat(sendCall("POST", "v1/order", ORDER.replace("price=5", "price=6") + "a")
+                        .getCode())
                 .isEqualTo(ApiException.DUPLICATE_CLIENT_ORDER_ID);
         assertThat(orders.effects).containsExactly("place a");
     }

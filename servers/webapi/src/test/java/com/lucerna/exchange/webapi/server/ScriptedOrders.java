@@ -131,7 +131,9 @@ final class ScriptedOrders {
             int marketId, String clientOrderId, long priceTicks, long triggerPriceTicks, ResultEncoder result) {
         Optional<Order> known = findOrder(0, clientOrderId);
         if (known.isPresent()) {
-            boolean isEqual = known.get().marketId == marketId && known.get().priceTicks == priceTicks && known.get().triggerPriceTicks == triggerPriceTicks;
+            boolean isEqual = known.get().marketId == marketId
+                    && known.get().priceTicks == priceTicks
+                    && known.get().triggerPriceTicks == triggerPriceTicks;
             result.isRetry(known.get().rulesVersion < 5 ? Flag.NULL_VAL : isEqual ? Flag.YES : Flag.NO);
             describeOrder(known.get(), result.code(ResultCode.DUPLICATE_CLIENT_ORDER_ID));
         } else {

@@ -60,9 +60,7 @@ final class OrderEntry {
         Order duplicate = account.ordersByClientId.get(request.clientOrderId);
         if (duplicate != null) {
             return Outcome.describeOrder(ResultCode.DUPLICATE_CLIENT_ORDER_ID, duplicate)
-                    .withDetails(
-                            duplicate.getVisibleReason(),
-                            idempotency.compareRequest(duplicate, message));
+                    .withDetails(duplicate.getVisibleReason(), idempotency.compareRequest(duplicate, message));
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
         order.isFromWebApi = Arithmetic.isInRange(slot, 256, 32_767)

@@ -73,12 +73,15 @@ class ExportCommandTest {
     void printsAndExportsTheReasonOfAnUnfilledOrder() {
         try (ExchangeClient trader = exchange.connectNewTrader()) {
             int accountId = trader.getAccount().accountId();
-            assertThat(runCommand("order", "place", "TEST-USD", "sell", "0.003", "--key", accountId).expectSuccess())
+            assertThat(runCommand("order", "place", "TEST-USD", "sell", "0.003", "--key", accountId)
+                            .expectSuccess())
                     .contains("CANCELLED filled=0.000 remaining=0.000 reason=UNFILLED_REMAINDER");
             Waits.waitUntil(
                     "the archive answers",
                     TestExchange.TIMEOUT,
-                    () -> runCommand("history", "orders", "--account", accountId).exitCode() == 0);
+                    () -> runCommand("history", "orders", "--account", accountId)
+                                    .exitCode()
+                            == 0);
 
             assertThat(runCommand("history", "orders", "--account", accountId).expectSuccess())
                     .contains(",CANCELLED,0.00,UNFILLED_REMAINDER\r\n");

@@ -308,7 +308,8 @@ public final class MarginCalculator {
         if (marketCount < positionCount) {
             for (int i = 0; i < marketCount; i++) {
                 long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), nonLiveMarketIds[i]);
-                notional += computeCollateral(markets.getMarket(nonLiveMarketIds[i]), PositionRecord.LOTS.get(position));
+                notional +=
+                        computeCollateral(markets.getMarket(nonLiveMarketIds[i]), PositionRecord.LOTS.get(position));
             }
             return notional;
         }

@@ -93,7 +93,8 @@ public final class Matcher {
         } else if (restReason != OrderReason.PLACED && StopRemainders.shouldKeep(state, margin, order, closeReason)) {
             StopRemainders.keepRemainder(state, order, market);
             if (hasTraded || oldPriceTicks != 0) {
-                events.emitOrderEvent(order, OrderRecord.STATUS_UNTRIGGERED, oldPriceTicks == 0 ? OrderReason.TRADED : restReason);
+                events.emitOrderEvent(
+                        order, OrderRecord.STATUS_UNTRIGGERED, oldPriceTicks == 0 ? OrderReason.TRADED : restReason);
             }
             result.describeOrder(order, OrderRecord.STATUS_UNTRIGGERED);
         } else {

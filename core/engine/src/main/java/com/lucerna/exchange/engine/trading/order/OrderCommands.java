@@ -137,7 +137,8 @@ public final class OrderCommands {
 
     private ResultCode describeDuplicate(long message, int accountId, long order) {
         result.describeOrder(order, openOrders.getVisibleStatus(order), openOrders.getVisibleReason(order));
-        result.setRetryFlag(idempotency.compareRequest(accountId, hashRequest(message), OrderRecord.ORDER_ID.get(order)));
+        result.setRetryFlag(
+                idempotency.compareRequest(accountId, hashRequest(message), OrderRecord.ORDER_ID.get(order)));
         return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
     }
 
@@ -173,7 +174,13 @@ public final class OrderCommands {
         if (code == ResultCode.OK) {
             idempotency.addOrder(accountId, requestHash, result.getOrderId());
         } else if (idempotency.hasRoomForRejection(accountId, state.hasMemoryPressure)) {
-            idempotency.addRejection(accountId, requestHash, code, market.id, clientOrderId, LegacyRejections.hashTerms(message, attributes));
+            idempotency.addRejection(
+                    accountId,
+                    requestHash,
+                    code,
+                    market.id,
+                    clientOrderId,
+                    LegacyRejections.hashTerms(message, attributes));
         } else {
             return ResultCode.NOT_EXECUTED;
         }
