@@ -116,7 +116,7 @@ final class ContinuedHistory implements ReplaySource {
 
     @Override
     public ArchiveWatermark loadArchiveWatermark() {
-        return backup.loadArchiveWatermark().expectArchive();
+        return archive.watermark();
     }
 
     @Override

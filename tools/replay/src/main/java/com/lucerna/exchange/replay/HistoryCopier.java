@@ -3,7 +3,7 @@ package com.lucerna.exchange.replay;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.operator.legacy.WatermarkFile;
+import com.lucerna.exchange.operator.handoff.WatermarkFile;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.storage.LogSettings;

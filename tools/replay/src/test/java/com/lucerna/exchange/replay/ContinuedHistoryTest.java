@@ -3,6 +3,9 @@ package com.lucerna.exchange.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.operator.handoff.WatermarkFile;
+import com.lucerna.exchange.replication.state.ArchiveSlot;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
@@ -49,11 +52,22 @@ class ContinuedHistoryTest {
         }
     }
 
+    /** The restored log starts after position 7, and the first archive may never run again. */
+    @Test
+    void secondArchiveCountsFromTheStartOfTheRestoredLog() {
+        try (var history = new ContinuedHistory(backup, openArchive(1, 9))) {
+            ArchiveWatermark watermark = new WatermarkFile(buildBackup(history).logDirectory()).loadWatermark();
+
+            assertThat(watermark.isContinuedBy(new ArchiveSlot(1, 1, 8, 20, 0))).isTrue();
+        }
+    }
+
     @Test
     void refusesAnArchiveOfAnotherHistory() {
         var otherArchive = new LogTail(
                 5,
                 9,
+                ArchiveWatermark.INITIAL,
                 position -> {
                     var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
                     LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, position, position * 2000);
@@ -73,6 +87,7 @@ class ContinuedHistoryTest {
         return new LogTail(
                 firstPosition,
                 lastPosition,
+                ArchiveWatermark.INITIAL.expectArchive().advanceTo(lastPosition, 0),
                 position -> {
                     archiveReadPositions.add(position);
                     return RecordedExchange.createEntry(position);

@@ -13,7 +13,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.operator.legacy.WatermarkFile;
+import com.lucerna.exchange.operator.handoff.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;

@@ -145,6 +145,13 @@ public final class ArchivedLog {
         DurableFiles.syncDirectory(directory);
     }
 
+    /** Records that a hole now starts at {@code position}, for which no server has been asked. */
+    synchronized void markRemoved(long position) {
+        saveTruncatedPosition(position);
+        searchedPosition = Math.min(searchedPosition, position - 1);
+        truncationCount++;
+    }
+
     /** Returns the position up to which every server has been asked for the missing entries. The index skips no later hole. */
     public synchronized long getSearchedPosition() {
         return searchedPosition;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.log;
 
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,44 @@ public final class HoleWriter {
             }
             log.insertSegment(segment);
             segment = null;
+        }
+    }
+
+    /**
+     * Extends the hole that follows {@code lastPosition} back to {@code firstPosition}. The segments of the removed entries
+     * stay in the subdirectory {@code abandoned}.
+     */
+    public void removeEntries(long firstPosition, long lastPosition) throws IOException {
+        synchronized (log) {
+            log.markRemoved(firstPosition);
+            for (Segment removed : log.listSegments().reversed()) {
+                if (removed.range().lastPosition() >= firstPosition
+                        && removed.range().lastPosition() <= lastPosition) {
+                    Path copy = OpenSegmentRepair.copyToAbandoned(removed.path());
+                    log.removeSegment(removed);
+                    DurableFiles.deleteFile(removed.path());
+                    copyEntriesBefore(copy, firstPosition);
+                }
+            }
+        }
+    }
+
+    private void copyEntriesBefore(Path source, long endPosition) throws IOException {
+        var entries = new EntryRun();
+        try (var file = new SegmentFile(source)) {
+            for (Segment run : Segment.scanValidRuns(source)) {
+                long lastPosition = Math.min(run.range().lastPosition(), endPosition - 1);
+                long fileOffset = 0;
+                for (long position = run.range().firstPosition(); position <= lastPosition; ) {
+                    SegmentFile.Block block = file.findBlock(fileOffset, position);
+                    file.readEntries(block, entries);
+                    fileOffset = block.getEndOffset();
+                    for (int index = 0; index < entries.getCount() && position <= lastPosition; index++, position++) {
+                        appendEntry(entries.getEntry(index));
+                    }
+                }
+                commitEntries();
+            }
         }
     }
 

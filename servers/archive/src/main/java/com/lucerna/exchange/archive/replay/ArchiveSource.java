@@ -55,7 +55,11 @@ public final class ArchiveSource implements ReplaySource {
                 return log.listRanges().reversed().stream()
                         .findFirst()
                         .map(range -> new LogTail(
-                                range.firstPosition(), range.lastPosition(), cursor::readEntry, cursor::close));
+                                range.firstPosition(),
+                                range.lastPosition(),
+                                createWatermark(log),
+                                cursor::readEntry,
+                                cursor::close));
             });
         }
 
@@ -145,6 +149,10 @@ public final class ArchiveSource implements ReplaySource {
 
     @Override
     public ArchiveWatermark loadArchiveWatermark() {
+        return createWatermark(log);
+    }
+
+    private static ArchiveWatermark createWatermark(ArchivedLog log) {
         long startPosition = log.listRanges().stream()
                 .mapToLong(LogRange::firstPosition)
                 .findFirst()

@@ -11,13 +11,14 @@ import com.lucerna.exchange.settlement.Registry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +34,9 @@ final class CheckpointHistoryCheck implements HistoryCheck {
     private final LongSupplier historyIdSupplier;
     private final Path file;
     private String followedHistoryId;
-    private @Nullable CompletableFuture<Long> search;
-    private long searchedPosition;
+
+    /** By {@code maxPosition}, because the merger and the filler may poll alternately. */
+    private final Map<Long, CompletableFuture<Long>> searches = new HashMap<>();
 
     CheckpointHistoryCheck(ArchivedLog log, Registry registry, LongSupplier historyIdSupplier) {
         this.log = log;
@@ -57,20 +59,18 @@ final class CheckpointHistoryCheck implements HistoryCheck {
 
     @Override
     public OptionalLong pollConfirmedPosition(long maxPosition) {
-        if (search != null && search.isCompletedExceptionally()) {
-            LOGGER.debug("cannot compare the archive with the registry", search.exceptionNow());
-            search = null;
-        }
-        if (search == null || searchedPosition != maxPosition) {
-            searchedPosition = maxPosition;
-            search = CompletableFuture.supplyAsync(() -> findConfirmedPosition(maxPosition), DELAYED_EXECUTOR);
-        }
-        if (search.state() != CompletableFuture.State.SUCCESS) {
+        CompletableFuture<Long> search = searches.computeIfAbsent(
+                maxPosition,
+                _ -> CompletableFuture.supplyAsync(() -> findConfirmedPosition(maxPosition), DELAYED_EXECUTOR));
+        if (!search.isDone()) {
             return OptionalLong.empty();
         }
-        long position = search.resultNow();
-        search = null;
-        return OptionalLong.of(position);
+        searches.clear();
+        if (search.isCompletedExceptionally()) {
+            LOGGER.debug("cannot compare the archive with the registry", search.exceptionNow());
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(search.resultNow());
     }
 
     private long findConfirmedPosition(long maxPosition) {

@@ -237,7 +237,7 @@ final class EntryMerger {
         }
     }
 
-    private static boolean isSameEntry(LogEntry left, LogEntry right) {
+    static boolean isSameEntry(LogEntry left, LogEntry right) {
         boolean isHashKnown = left.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
                 && right.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH;
         return left.getKind() == right.getKind()

@@ -1,7 +1,9 @@
 package com.lucerna.exchange.archive.source;
 
+import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.EntryRun;
 import com.lucerna.exchange.archive.log.HoleWriter;
+import com.lucerna.exchange.archive.log.LogCursor;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
@@ -15,22 +17,31 @@ import com.lucerna.exchange.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
 /**
  * Copies, over a link of its own, the first run of entries that one server holds of one hole. An operator does not tell
  * where its log starts, so that position is found by bisection. Each probe transfers one entry.
+ *
+ * <p>A rollback leaves replaced entries on the servers that missed it. So the entries next to the hole are compared first,
+ * and nothing is copied from a server on which one differs.
  */
 final class HoleDownload extends FrameListener {
     private static final long REPLY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    private final ArchivedLog log;
     private final HoleWriter holeWriter;
     private final long lastPosition;
     private final NanoClock clock;
     private final Link link;
     private final FrameWriter writer = new FrameWriter();
     private final EntryRun entries = new EntryRun();
+
+    /** The positions next to the hole that are yet to be compared. */
+    private final Queue<Long> adjacentPositions = new ArrayDeque<>();
 
     /** The highest position that the server is known to lack. */
     private long prunedPosition;
@@ -44,18 +55,26 @@ final class HoleDownload extends FrameListener {
     private long deadlineNs;
     private boolean isEnded;
     private boolean isAnswered;
+    private boolean isPreviousEntryReplaced;
 
     HoleDownload(
             Network network,
             InetSocketAddress address,
             long firstPosition,
             long lastPosition,
-            HoleWriter holeWriter,
+            boolean comparesNextEntry,
+            ArchivedLog log,
             NanoClock clock) {
         this.lastPosition = lastPosition;
-        this.holeWriter = holeWriter;
+        this.log = log;
         this.clock = clock;
-        nextPosition = firstPosition;
+        holeWriter = new HoleWriter(log);
+        if (comparesNextEntry) {
+            adjacentPositions.add(lastPosition + 1);
+        }
+        if (firstPosition > 1) {
+            adjacentPositions.add(firstPosition - 1);
+        }
         prunedPosition = firstPosition - 1;
         heldPosition = lastPosition + 1;
         deadlineNs = clock.nanoTime() + REPLY_TIMEOUT_NS;
@@ -75,6 +94,11 @@ final class HoleDownload extends FrameListener {
     /** Returns whether the server has sent or refused what was requested, as opposed to failing. */
     boolean isAnswered() {
         return isAnswered;
+    }
+
+    /** Returns whether the server holds an entry with a later log time at the position before the hole. */
+    boolean isPreviousEntryReplaced() {
+        return isPreviousEntryReplaced;
     }
 
     void commitEntries() throws IOException {
@@ -103,13 +127,20 @@ final class HoleDownload extends FrameListener {
                 writer.begin(new ExportRequestEncoder())
                         .streamId(streamId)
                         .fromPosition(nextPosition)
-                        .byteLimit(isProbing() ? 1 : receivedBytes + LogCopier.WINDOW_BYTES));
+                        .byteLimit(
+                                isProbing() || !adjacentPositions.isEmpty()
+                                        ? 1
+                                        : receivedBytes + LogCopier.WINDOW_BYTES));
         link.flush();
     }
 
     @Override
     public void onOpen(Link opened) {
-        startStream(nextPosition);
+        startNextComparisonOrCopy();
+    }
+
+    private void startNextComparisonOrCopy() {
+        startStream(adjacentPositions.isEmpty() ? prunedPosition + 1 : adjacentPositions.element());
     }
 
     @Override
@@ -123,10 +154,27 @@ final class HoleDownload extends FrameListener {
         }
         deadlineNs = clock.nanoTime() + REPLY_TIMEOUT_NS;
         LogCopier.decodeEntries(frame, nextPosition, receivedBytes == 0 ? Long.MAX_VALUE : nextPosition, entries);
+        if (!adjacentPositions.isEmpty()) {
+            compareEntry(adjacentPositions.remove());
+            return;
+        }
         boolean isSearching = isProbing() || (receivedBytes == 0 && entries.isEmpty());
         isAnswered = isSearching ? applyProbe() : (storeEntries() || reply.isPruned() == Flag.YES);
         if (isAnswered) {
             endDownload();
+        }
+    }
+
+    private void compareEntry(long position) {
+        try (var cursor = new LogCursor(log)) {
+            LogEntry exported = entries.findEntry(position);
+            LogEntry archived = cursor.readIntactEntry(position);
+            if (exported == null || archived == null || EntryMerger.isSameEntry(archived, exported)) {
+                startNextComparisonOrCopy();
+            } else {
+                isPreviousEntryReplaced = position < lastPosition && exported.getTimeMs() > archived.getTimeMs();
+                endDownload();
+            }
         }
     }
 

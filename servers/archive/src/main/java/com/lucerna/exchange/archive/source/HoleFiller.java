@@ -15,16 +15,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks every operator and every other archive for the entries that this archive lacks before its last one, for as long
  * as it lacks them. So no hole is final while a server holds its entries.
  */
 final class HoleFiller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HoleFiller.class);
     private static final long RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
     private record Request(InetSocketAddress address, boolean isOperator, long firstPosition, long lastPosition) {}
@@ -33,6 +37,7 @@ final class HoleFiller {
 
     private final ArchivedLog log;
     private final ExpiredPrefix expiredPrefix;
+    private final HistoryCheck history;
     private final Network network;
     private final NanoClock clock;
 
@@ -44,9 +49,13 @@ final class HoleFiller {
 
     private @Nullable Transfer transfer;
 
-    HoleFiller(ArchivedLog log, ExpiredPrefix expiredPrefix, Network network, NanoClock clock) {
+    /** The server that last proved archived entries replaced. It is asked first, because others may hold those too. */
+    private @Nullable InetSocketAddress preferredAddress;
+
+    HoleFiller(ArchivedLog log, ExpiredPrefix expiredPrefix, HistoryCheck history, Network network, NanoClock clock) {
         this.log = log;
         this.expiredPrefix = expiredPrefix;
+        this.history = history;
         this.network = network;
         this.clock = clock;
         log.setSearchedPosition(0);
@@ -55,7 +64,9 @@ final class HoleFiller {
     /** Call it periodically, while the archived entries are known to belong to the cluster's history. */
     void fillHoles(Collection<LogSource> operators, List<InetSocketAddress> archiveAddresses) throws IOException {
         if (transfer != null) {
-            if (!transfer.download().pollEnd()) {
+            if (!transfer.download().pollEnd()
+                    || (transfer.download().isPreviousEntryReplaced()
+                            && !tryRemoveUnconfirmedEntries(transfer.request()))) {
                 return;
             }
             transfer.download().commitEntries();
@@ -80,6 +91,23 @@ final class HoleFiller {
                 .ifPresent(this::startTransfer);
     }
 
+    /** Removes the entries between the last confirmed one and the hole. Returns false while the registry has not answered. */
+    private boolean tryRemoveUnconfirmedEntries(Request request) throws IOException {
+        long replacedPosition = request.firstPosition() - 1;
+        OptionalLong confirmedPosition = history.pollConfirmedPosition(replacedPosition - 1);
+        if (confirmedPosition.isPresent()) {
+            long firstPosition = confirmedPosition.getAsLong() + 1;
+            LOGGER.warn(
+                    "address={} has replaced position={}; the entries from position={} to it move to the directory abandoned",
+                    request.address(),
+                    replacedPosition,
+                    firstPosition);
+            new HoleWriter(log).removeEntries(firstPosition, replacedPosition);
+            preferredAddress = request.address();
+        }
+        return confirmedPosition.isPresent();
+    }
+
     private long getAgeNs(Request request) {
         return clock.nanoTime() - Objects.requireNonNull(endTimesNs.get(request));
     }
@@ -100,7 +128,8 @@ final class HoleFiller {
                         request.address(),
                         request.firstPosition(),
                         request.lastPosition(),
-                        new HoleWriter(log),
+                        /* comparesNextEntry= */ !request.isOperator(),
+                        log,
                         clock));
     }
 
@@ -114,6 +143,8 @@ final class HoleFiller {
                 requests.add(new Request(address, false, firstPosition, lastPosition));
             }
             for (LogSource operator : operators.stream()
+                    // An earlier log time after the hole is that of a replaced entry.
+                    .filter(each -> each.verifiedPosition <= lastPosition || each.verifiedTimeMs >= range.firstTimeMs())
                     .sorted(Comparator.comparing(each -> each.isLeader))
                     .toList()) {
                 requests.add(new Request(
@@ -122,6 +153,8 @@ final class HoleFiller {
             firstPosition = range.lastPosition() + 1;
         }
         requests.removeIf(request -> request.firstPosition() > request.lastPosition());
+        requests.sort(Comparator.comparingLong(Request::firstPosition)
+                .thenComparing(request -> !request.address().equals(preferredAddress)));
         return requests;
     }
 }

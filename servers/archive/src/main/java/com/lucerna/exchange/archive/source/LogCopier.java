@@ -125,7 +125,7 @@ public final class LogCopier implements Agent {
         this.clock = clock;
         this.wakeReader = wakeReader;
         holeTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.holeTimeoutMs());
-        filler = new HoleFiller(log, expiredPrefix, network, clock);
+        filler = new HoleFiller(log, expiredPrefix, history, network, clock);
         merger = new EntryMerger(log, writer, snapshotRemover.andThen(_ -> filler.cancelTransfer()), history);
         try (var cursor = new LogCursor(log)) {
             LogEntry last = cursor.readEntry(log.getLastPosition());

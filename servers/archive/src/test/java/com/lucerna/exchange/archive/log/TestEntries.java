@@ -14,8 +14,12 @@ public final class TestEntries {
     private TestEntries() {}
 
     public static LogEntry createEntry(long position, long historyNumber) {
+        return createEntry(position, historyNumber, position);
+    }
+
+    public static LogEntry createEntry(long position, long historyNumber, long timeMs) {
         var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + 2 * Long.BYTES]);
-        LogEntry.putHeader(buffer, 0, EntryKind.BATCH, 1, position, position);
+        LogEntry.putHeader(buffer, 0, EntryKind.BATCH, 1, position, timeMs);
         buffer.putLong(LogEntry.HEADER_BYTES, historyNumber);
         buffer.putLong(LogEntry.HEADER_BYTES + Long.BYTES, position);
         return new LogEntry().wrap(buffer, 0, buffer.capacity());

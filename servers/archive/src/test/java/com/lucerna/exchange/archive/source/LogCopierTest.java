@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
@@ -73,6 +74,10 @@ class LogCopierTest {
     private int unreachablePort;
     private long prunedPosition;
     private long forkPosition = Long.MAX_VALUE;
+    /** How much later than the replaced entries the operators' entries from {@link #forkPosition} on are. */
+    private long forkDelayMs;
+
+    private long lastPosition = LAST_POSITION;
     private long confirmedPosition;
     private long checkpointPosition;
     private int exportedEntryCount;
@@ -82,6 +87,9 @@ class LogCopierTest {
 
     /** The operator that has pruned nothing. */
     private int completePort;
+
+    /** The operator that still has the replaced entries. */
+    private int stalePort;
 
     /** How far the operators prune after each request. */
     private long pruningStep;
@@ -146,10 +154,7 @@ class LogCopierTest {
             writer.startSync();
         }
 
-        assertThat(TestEntries.readHistoryNumbers(log))
-                .isEqualTo(LongStream.rangeClosed(1, LAST_POSITION)
-                        .mapToObj(this::getHistoryNumber)
-                        .toList());
+        assertThat(TestEntries.readHistoryNumbers(log)).isEqualTo(listCurrentHistoryNumbers());
     }
 
     /** On a slow link, each probe waits behind the entries that the previous one did not use. */
@@ -176,26 +181,24 @@ class LogCopierTest {
         assertThat((long) exportedEntryCount).isLessThanOrEqualTo(LAST_POSITION - prunedPosition + maxProbeCount);
     }
 
-    /** The operators have pruned through position 12, and the latest checkpoint is at position 18. */
+    /** The operators have pruned through position 105, and the latest checkpoint is at position 115. */
     @ParameterizedTest(name = "owedPosition={0}")
-    @ValueSource(longs = {0, 11, 13, 15, 20})
+    @ValueSource(longs = {0, 101, 103, 106, 108, 119})
     void skipsOnlyTheEntriesThatNoOperatorHolds(long firstOwedPosition) throws IOException {
         owedPosition = firstOwedPosition;
-        try (var archive = new LaggingArchive(12)) {
-            assertThat(archive.runForMs(5_000)).containsExactly(11L, 12L);
+        try (var archive = new LaggingArchive(100, 105, 115, 120)) {
+            assertThat(archive.runForMs(5_000)).containsExactly(101L, 102L, 103L, 104L, 105L);
         }
     }
 
+    /** Each reply comes 1,000 positions of pruning later, so no bisection ends at a position that is still held. */
     @Test
     void followsTheLogIfPruningOutrunsTheSearch() throws IOException {
-        try (var archive = new LaggingArchive(11)) {
-            while (archive.log.getLastPosition() < LAST_POSITION && nowMs < 5_000) {
-                archive.runForMs(10);
-            }
-            pruningStep = 3;
+        try (var archive = new LaggingArchive(100, 1_000, 100_000, 101_000)) {
+            pruningStep = 1_000;
 
             assertThat(archive.runForMs(5_000)).isNotEmpty().allMatch(position -> position <= checkpointPosition);
-            assertThat(archive.log.getSearchedPosition()).isEqualTo(LAST_POSITION);
+            assertThat(archive.log.getSearchedPosition()).isEqualTo(lastPosition);
         }
     }
 
@@ -237,39 +240,108 @@ class LogCopierTest {
         }
     }
 
+    /** The hole is from position 11 to 18. */
+    @ParameterizedTest(name = "forkPosition={0} peerPosition={1}")
+    @CsvSource({"13, 20", "8, 15"})
+    void copiesNoReplacedEntryFromAnotherArchive(long fork, long peerPosition) throws IOException {
+        forkPosition = fork;
+        forkDelayMs = 100;
+        startPeerArchive(peerPosition, position -> TestEntries.createEntry(position, 1));
+        writeLog("log", ARCHIVED_POSITION, this::createCurrentEntry);
+
+        try (var archive = new LaggingArchive(18)) {
+            assertThat(archive.runForMs(20_000)).hasSize(8);
+        }
+    }
+
+    @Test
+    void copiesNoReplacedEntryFromAnOperator() throws IOException {
+        forkPosition = 13;
+        forkDelayMs = 100;
+        stalePort = getPeerPort(1, 1);
+        completePort = stalePort;
+        unreachablePort = stalePort;
+        try (var archive = new LaggingArchive(18)) {
+            assertThat(archive.runForMs(40_000)).hasSize(8);
+
+            unreachablePort = 0;
+            assertThat(archive.runForMs(20_000)).hasSize(8);
+        }
+    }
+
+    /** The operators have pruned every entry that would show the fork. */
+    @Test
+    void replacesItsAbandonedEntriesBeforeAHole() throws IOException {
+        forkPosition = 8;
+        forkDelayMs = 100;
+        startPeerArchive(LAST_POSITION, this::createCurrentEntry);
+        try (var archive = new LaggingArchive(18)) {
+            confirmedPosition = 4;
+
+            assertThat(archive.runForMs(20_000)).isEmpty();
+            assertThat(TestEntries.readHistoryNumbers(new ArchivedLog(archive.log.getDirectory())))
+                    .isEqualTo(listCurrentHistoryNumbers());
+            assertThat(archive.log.findTruncatedPosition().orElseThrow()).isLessThanOrEqualTo(forkPosition);
+        }
+    }
+
+    private void startPeerArchive(long peerPosition, LongFunction<LogEntry> entryFactory) throws IOException {
+        peerArchive = new PeerExporter(
+                writeLog("peer", peerPosition, entryFactory),
+                () -> peerPosition,
+                createProxy(LinkListener.class, (_, _, _) -> null));
+    }
+
+    private ArchivedLog writeLog(String directoryName, long entryCount, LongFunction<LogEntry> entryFactory)
+            throws IOException {
+        var log = new ArchivedLog(Files.createDirectory(directory.resolve(directoryName)));
+        try (var writer = new LogWriter(log, 1 << 20, Runnable::run)) {
+            for (long position = 1; position <= entryCount; position++) {
+                writer.appendEntry(entryFactory.apply(position));
+            }
+            writer.startSync();
+        }
+        return log;
+    }
+
     @ParameterizedTest(name = "prunedPosition={0}")
-    @CsvSource({"0, 0", "14, 7"})
+    @CsvSource({"0, 0", "60, 7"})
     void copiesADamagedBlockAgainOrKeepsTheBlocksAfterIt(long pruned, int missingCount) throws IOException {
         Path logDirectory = Files.createDirectory(directory.resolve("log"));
         try (var writer = new LogWriter(new ArchivedLog(logDirectory), Long.MAX_VALUE, Runnable::run)) {
-            TestEntries.appendEntries(writer, 1, LAST_POSITION);
+            TestEntries.appendEntries(writer, 1, 98);
             writer.startSync();
         }
         byte[] content = Files.readAllBytes(logDirectory.resolve("open.log"));
-        content[content.length / 2] ^= 1;
+        content[content.length / 3] ^= 1;
         Files.write(logDirectory.resolve("open.log"), content);
         // A start that ends before it has reached an operator.
         new LogWriter(new ArchivedLog(logDirectory), Long.MAX_VALUE, Runnable::run).close();
 
-        try (var archive = new LaggingArchive(pruned)) {
+        try (var archive = new LaggingArchive(98, pruned, 115, 120)) {
             assertThat(archive.runForMs(5_000)).hasSize(missingCount);
         }
         assertThat(removedSnapshotPosition).isZero();
     }
 
-    /** An archive with the entries through {@link #ARCHIVED_POSITION}. The latest checkpoint is at position 18. */
+    /** An archive that has not copied the operators' latest entries. */
     private final class LaggingArchive implements AutoCloseable {
         final ArchivedLog log;
         final LogWriter writer;
         final LogCopier copier;
 
         LaggingArchive(long pruned) throws IOException {
+            this(ARCHIVED_POSITION, pruned, 18, LAST_POSITION);
+        }
+
+        LaggingArchive(long archived, long pruned, long checkpoint, long last) throws IOException {
             prunedPosition = pruned;
-            confirmedPosition = ARCHIVED_POSITION;
-            checkpointPosition = 18;
+            confirmedPosition = archived;
+            checkpointPosition = checkpoint;
+            lastPosition = last;
             log = new ArchivedLog(Files.createDirectories(directory.resolve("log")));
             writer = new LogWriter(log, 1 << 20, Runnable::run);
-            TestEntries.appendEntries(writer, log.getLastPosition() + 1, ARCHIVED_POSITION);
+            TestEntries.appendEntries(writer, log.getLastPosition() + 1, archived);
             copier = createCopier(log, writer, 1);
         }
 
@@ -279,7 +351,7 @@ class LogCopierTest {
                 copier.doWork();
             }
             List<Long> numbers = TestEntries.readHistoryNumbers(new ArchivedLog(log.getDirectory()));
-            return LongStream.rangeClosed(1, LAST_POSITION)
+            return LongStream.rangeClosed(1, lastPosition)
                     .filter(position -> position > numbers.size() || numbers.get((int) position - 1) == 0)
                     .boxed()
                     .toList();
@@ -293,6 +365,17 @@ class LogCopierTest {
 
     private long getHistoryNumber(long position) {
         return position < forkPosition ? 1 : 2;
+    }
+
+    private List<Long> listCurrentHistoryNumbers() {
+        return LongStream.rangeClosed(1, lastPosition)
+                .mapToObj(this::getHistoryNumber)
+                .toList();
+    }
+
+    private LogEntry createCurrentEntry(long position) {
+        return TestEntries.createEntry(
+                position, getHistoryNumber(position), position < forkPosition ? position : position + forkDelayMs);
     }
 
     private LogCopier createCopier(ArchivedLog log, LogWriter writer, int generationCount) {
@@ -456,17 +539,21 @@ class LogCopierTest {
             return new UnsafeBuffer(bytes);
         }
 
+        private LogEntry createEntry(long position) {
+            return port == stalePort ? TestEntries.createEntry(position, 1) : createCurrentEntry(position);
+        }
+
         void sendStatus() {
             if (port == unreachablePort) {
                 return;
             }
-            long position = port / 100 == 1 && exportingPort / 100 == 2 ? ARCHIVED_POSITION + 1 : LAST_POSITION;
+            long position = port / 100 == 1 && exportingPort / 100 == 2 ? ARCHIVED_POSITION + 1 : lastPosition;
             var writer = new FrameWriter();
             writer.send(
                     operatorEnd,
                     writer.begin(new SourceStatusEncoder())
                             .verifiedPosition(position)
-                            .verifiedTimeMs(position)
+                            .verifiedTimeMs(createEntry(position).getTimeMs())
                             .archiveCoveredPosition(owedPosition)
                             .isLeader(FrameWriter.toFlag(port % 100 == 0)));
             events.add(new Event(nowMs + 100, this::sendStatus));
@@ -494,9 +581,9 @@ class LogCopierTest {
             frame.getEncoder().streamId(request.streamId()).isPruned(FrameWriter.toFlag(isPruned));
             long sentBytes = 0;
             for (long position = request.fromPosition();
-                    !isPruned && position <= LAST_POSITION && sentBytes < request.byteLimit();
+                    !isPruned && position <= lastPosition && sentBytes < request.byteLimit();
                     position++) {
-                LogEntry entry = TestEntries.createEntry(position, getHistoryNumber(position));
+                LogEntry entry = createEntry(position);
                 sentBytes += entry.getLength();
                 exportedEntryCount++;
                 frame.appendInt(entry.getLength());

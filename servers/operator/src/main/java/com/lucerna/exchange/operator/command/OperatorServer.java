@@ -15,7 +15,7 @@ import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
-import com.lucerna.exchange.operator.legacy.WatermarkFile;
+import com.lucerna.exchange.operator.handoff.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorKeys;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
@@ -170,7 +170,7 @@ final class OperatorServer {
                 if (!deployment.listArchiveIds().isEmpty()) {
                     pin.enablePin();
                 }
-                file.saveWatermark(pin.getUnloggedWatermark());
+                file.saveWatermark(pin.getStoredWatermark());
             } catch (UncheckedIOException e) {
                 LoggerFactory.getLogger(OperatorServer.class).warn("cannot update the archive pin: {}", e.toString());
             }

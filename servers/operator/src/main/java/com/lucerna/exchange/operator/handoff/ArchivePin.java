@@ -39,8 +39,7 @@ public final class ArchivePin {
     private ArchiveWatermark watermark = ArchiveWatermark.INITIAL;
     private ArchiveProgress loggedProgress = ArchiveProgress.INITIAL;
     private volatile boolean isArchiveConfigured;
-    private volatile ArchiveWatermark unloggedWatermark = ArchiveWatermark.INITIAL;
-    private long unloggedEpoch;
+    private volatile ArchiveWatermark storedWatermark = ArchiveWatermark.INITIAL;
     private long releasedIndex;
     private long neededEpoch;
 
@@ -58,15 +57,15 @@ public final class ArchivePin {
         return new ArchiveProgress(getWatermark(), List.copyOf(slots.values()));
     }
 
-    /** Returns the watermark to store while the log has none. It changes about once in an epoch. Any thread may call it. */
-    public ArchiveWatermark getUnloggedWatermark() {
-        return unloggedWatermark;
+    /** Returns the watermark for the {@link WatermarkFile}. Any thread may call it. */
+    public ArchiveWatermark getStoredWatermark() {
+        return storedWatermark;
     }
 
-    /** Takes the result of {@link #getUnloggedWatermark} in an earlier process. */
+    /** Takes the result of {@link #getStoredWatermark} in an earlier process. */
     public void restoreWatermark(ArchiveWatermark stored) {
         mergeWatermark(stored);
-        unloggedWatermark = stored;
+        storedWatermark = stored;
     }
 
     public void mergeWatermark(ArchiveWatermark other) {
@@ -81,15 +80,9 @@ public final class ArchivePin {
             slots.clear();
             loggedProgress.slots().forEach(slot -> slots.put(slot.archiveId(), slot));
         }
-        if (loggedProgress.equals(ArchiveProgress.INITIAL)
-                && (neededEpoch != unloggedEpoch || !hasSameRequirement(unloggedWatermark))) {
-            unloggedEpoch = neededEpoch;
-            unloggedWatermark = getWatermark();
+        if (!storedWatermark.equals(getWatermark())) {
+            storedWatermark = watermark;
         }
-    }
-
-    private boolean hasSameRequirement(ArchiveWatermark other) {
-        return getWatermark().mode() == other.mode() && watermark.startPosition() == other.startPosition();
     }
 
     /** Returns whether a restart from {@code state} would lose a declaration, its end, or the existence of an archive. */
@@ -202,6 +195,15 @@ public final class ArchivePin {
             slots.put(slot.archiveId(), slot);
             watermark = watermark.applySlot(slot);
             releaseSamples();
+        }
+    }
+
+    /** Release 4cf8e2c does not report what it lacks. A standby prunes for it, because the source cluster does too. */
+    void recordReportWithoutStart(int archiveId, long position, long timeMs, boolean isStandby) {
+        recordReport(
+                new ArchiveSlot(archiveId, ArchiveWatermark.ANY_START, ArchiveWatermark.ANY_START, position, timeMs));
+        if (position > 0 && isStandby) {
+            watermark = watermark.advanceTo(position, timeMs);
         }
     }
 

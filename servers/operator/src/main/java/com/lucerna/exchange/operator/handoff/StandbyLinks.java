@@ -15,7 +15,6 @@ import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
 import com.lucerna.exchange.replication.link.FrameListener;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
-import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.HandoffPlan;
 import com.lucerna.exchange.transport.Link;
@@ -254,14 +253,12 @@ public final class StandbyLinks extends FrameListener {
                     report.lastTimeMs()));
             return;
         }
-        // Release 4cf8e2c does not report what it lacks. A standby prunes for it, because the source cluster does too.
         ClusterState state = replica.getSubmittedState();
-        long position = Math.min(report.archivedPosition(), state.getPosition());
-        archivePin.recordReport(new ArchiveSlot(
-                archiveId, ArchiveWatermark.ANY_START, ArchiveWatermark.ANY_START, position, state.getTimeMs()));
-        if (position > 0 && replica.isLoaded() && !replica.getControlEntries().isActivated()) {
-            archivePin.mergeWatermark(archivePin.getWatermark().advanceTo(position, state.getTimeMs()));
-        }
+        archivePin.recordReportWithoutStart(
+                archiveId,
+                Math.min(report.archivedPosition(), state.getPosition()),
+                state.getTimeMs(),
+                replica.isLoaded() && !replica.getControlEntries().isActivated());
     }
 
     private void applyReport(StandbyProgress progress, CandidateReportDecoder report) {

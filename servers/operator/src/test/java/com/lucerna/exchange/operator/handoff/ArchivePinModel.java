@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,7 +28,10 @@ final class ArchivePinModel {
         @Nullable
         ArchivePin pin;
 
-        boolean hasDisk;
+        /** Null on an empty disk. */
+        @Nullable
+        ArchiveWatermark storedWatermark;
+
         boolean isCutFromArchives;
         int basePosition;
         int retiredPosition;
@@ -51,6 +55,10 @@ final class ArchivePinModel {
             return mountPoint == null ? volume : mountPoint;
         }
 
+        boolean hasHole() {
+            return volume.nextClearBit(1) < volume.length();
+        }
+
         int getLastPosition() {
             return Math.max(0, getEntries().length() - 1);
         }
@@ -67,7 +75,7 @@ final class ArchivePinModel {
     private final boolean findsOldestEntry;
     private final List<Archive> archives = List.of(new Archive(0), new Archive(1));
 
-    /** The entries that have been in an archive which starts early enough. */
+    /** The entries that have been in an archive which starts early enough, and lacks only entries that are given up or already counted, unless each has a hole. */
     private final BitSet countedEntries = new BitSet();
 
     private List<Operator> operators = createOperators();
@@ -129,7 +137,6 @@ final class ArchivePinModel {
                 .findFirst()
                 .orElseThrow();
         if (getCheckpointPosition() > previousCheckpointPosition || leader.isLoggingDue(loggedState)) {
-            declaredPosition = isLost(leader) ? Math.max(declaredPosition, getCheckpointPosition()) : declaredPosition;
             leader.recordEpochEnd(getCheckpointPosition(), getCheckpointPosition());
             loggedState = ArchivePinTest.logProgress(leader);
         }
@@ -163,14 +170,14 @@ final class ArchivePinModel {
 
     /** A majority of disks is never lost, so the other operators have recovered since their own losses. */
     private void emptyDisk(Operator operator) {
-        if (operators.stream().allMatch(each -> each.hasDisk)) {
+        if (operators.stream().allMatch(each -> each.storedWatermark != null)) {
             if (allowsDeclarations) {
                 // A declaration that is lost with the only disk that has it must be repeated.
                 operators.forEach(this::startOperator);
                 operators.forEach(peer -> sendStatus(operator, peer));
             }
             operator.pin = null;
-            operator.hasDisk = false;
+            operator.storedWatermark = null;
             operator.basePosition = getCheckpointPosition();
         }
     }
@@ -195,14 +202,16 @@ final class ArchivePinModel {
         if (allowsDeclarations && operator.pin != null) {
             sampleState(operator.pin);
             operator.pin.declareArchivesLost();
-            declaredPosition = lastPosition;
+            storeWatermark(operator, operator.pin);
         }
     }
 
     private ArchivePin createPin(Operator operator) {
         var pin = new ArchivePin();
+        if (operator.storedWatermark != null) {
+            pin.restoreWatermark(operator.storedWatermark);
+        }
         pin.observeState(loggedState);
-        operator.hasDisk = true;
         pin.enablePin();
         return pin;
     }
@@ -260,10 +269,21 @@ final class ArchivePinModel {
             declaredPosition = Math.max(declaredPosition, archive.getLastPosition());
         }
         recordCountedEntries(archive);
+        storeWatermark(operator, pin);
+    }
+
+    private void storeWatermark(Operator operator, ArchivePin pin) {
+        pin.observeState(loggedState);
+        operator.storedWatermark = pin.getStoredWatermark();
     }
 
     private void recordCountedEntries(Archive archive) {
-        if (archive.createReport().firstPosition() <= allowedFirstPosition) {
+        ArchiveSlot report = archive.createReport();
+        var entries = (BitSet) archive.getEntries().clone();
+        entries.or(countedEntries);
+        if (report.firstPosition() <= allowedFirstPosition
+                && (entries.nextClearBit(declaredPosition + 1) > report.position()
+                        || archives.stream().allMatch(Archive::hasHole))) {
             countedEntries.or(archive.getEntries());
         }
     }
@@ -275,6 +295,7 @@ final class ArchivePinModel {
     private void sendStatus(Operator sender, Operator receiver) {
         if (sender.pin != null && receiver.pin != null && !sender.equals(receiver)) {
             receiver.pin.mergeWatermark(sender.pin.getWatermark());
+            storeWatermark(receiver, receiver.pin);
         }
     }
 
@@ -292,7 +313,11 @@ final class ArchivePinModel {
         sampleState(pin);
         int position = (int) Math.min(getCheckpointPosition(), pin.getPrunableIndex());
         operator.basePosition = Math.max(operator.basePosition, position);
-
+        storeWatermark(operator, pin);
+        if (isLost(pin)) {
+            declaredPosition = Math.max(declaredPosition, position);
+            return;
+        }
         int droppablePosition = pin.isUnarchived(getCheckpointPosition()) ? position : getCheckpointPosition();
         int missingPosition = countedEntries.nextClearBit(declaredPosition + 1);
         if (missingPosition <= droppablePosition) {
@@ -307,12 +332,6 @@ final class ArchivePinModel {
     void assertPrunesAfterRepair() {
         Archive complete = startOperatorsAndArchive();
         complete.volume.or(countedEntries);
-        // A declaration that was lost with the only process that knew it gave nothing up.
-        long releasedPosition = operators.stream()
-                .mapToLong(each -> each.pin.getWatermark().position())
-                .max()
-                .orElseThrow();
-        declaredPosition = (int) Math.min(declaredPosition, releasedPosition);
         complete.volume.set(Math.min(declaredPosition, findHeldPosition()) + 1, lastPosition + 1);
         assertPrunesBehind(complete);
     }
@@ -323,7 +342,6 @@ final class ArchivePinModel {
         archive.volume.set(findHeldPosition() + 1, lastPosition + 1);
         sampleState(operators.getFirst().pin);
         operators.getFirst().pin.declareArchivesLost();
-        declaredPosition = lastPosition;
         assertPrunesBehind(archive);
     }
 

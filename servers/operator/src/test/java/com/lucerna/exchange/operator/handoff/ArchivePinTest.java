@@ -3,7 +3,6 @@ package com.lucerna.exchange.operator.handoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.operator.legacy.WatermarkFile;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterChunk;
@@ -52,11 +51,11 @@ class ArchivePinTest {
         var restoredPin = new ArchivePin();
         restoredPin.observeState(logProgress(pin));
         new WatermarkFile(directory).saveWatermark(pin.getWatermark());
-        var legacyPin = new ArchivePin();
-        legacyPin.restoreWatermark(new WatermarkFile(directory).loadWatermark());
+        var restartedPin = new ArchivePin();
+        restartedPin.restoreWatermark(new WatermarkFile(directory).loadWatermark());
         var peerPin = new ArchivePin();
         peerPin.mergeWatermark(pin.getWatermark());
-        return List.of(pin, restoredPin, legacyPin, peerPin);
+        return List.of(pin, restoredPin, restartedPin, peerPin);
     }
 
     @Test
@@ -102,9 +101,12 @@ class ArchivePinTest {
         }
     }
 
-    @Test
-    void releasedRulesStoreTheWatermarkOutsideTheLog() {
-        ClusterState state = ClusterState.createGenesis(1, RulesVersion.V4);
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @ValueSource(ints = {RulesVersion.V4, RulesVersion.V5})
+    void storesEachChangeThatTheLogLacks(int rulesVersion) {
+        pin.enablePin();
+        ClusterState state =
+                rulesVersion == RulesVersion.V5 ? logProgress(pin) : ClusterState.createGenesis(1, rulesVersion);
         pin.sampleState(5, 50, 0, 50, 0);
         List<Runnable> changes = List.of(
                 () -> pin.recordReport(createReport(8, 1, 1)),
@@ -113,8 +115,10 @@ class ArchivePinTest {
         for (Runnable change : changes) {
             change.run();
             pin.observeState(state);
-            assertThat(pin.isLoggingDue(state)).isFalse();
-            assertThat(pin.getUnloggedWatermark()).isEqualTo(pin.getWatermark());
+            assertThat(pin.isLoggingDue(state))
+                    .isEqualTo(rulesVersion == RulesVersion.V5
+                            && !pin.getWatermark().awaitsArchive());
+            assertThat(pin.getStoredWatermark()).isEqualTo(pin.getWatermark());
         }
     }
 
@@ -230,6 +234,30 @@ class ArchivePinTest {
         emptyPeer.recordReport(createReport(100, 1, 1));
         pin.mergeWatermark(emptyPeer.getWatermark());
         assertThat(pin.isUnarchived(100)).isFalse();
+    }
+
+    /** The operator of a new cluster has no file, although another archive holds position 1. */
+    @ParameterizedTest(name = "isReportFirst={0}")
+    @ValueSource(booleans = {false, true})
+    void newOperatorWaitsForTheCompleteArchive(boolean isReportFirst) {
+        pin.sampleState(2, 20, 0, 20, 0);
+        pin.sampleState(9, 90, 0, 90, SECOND_NS);
+        if (isReportFirst) {
+            pin.recordReport(createReport(100, 80, 80));
+        }
+
+        pin.mergeWatermark(ArchiveWatermark.INITIAL.expectArchive().advanceTo(14, 0));
+        pin.recordReport(createReport(100, 80, 80));
+
+        assertThat(pin.isPinning(2)).isTrue();
+        assertThat(pin.getPrunableIndex()).isZero();
+    }
+
+    @Test
+    void restartedOperatorKnowsThatItHoldsNothingUnarchived() {
+        pin.recordReport(createReport(60, 1, 1));
+
+        assertThat(listInformedPins()).allMatch(each -> !each.isUnarchived(60) && each.isUnarchived(61));
     }
 
     @Test

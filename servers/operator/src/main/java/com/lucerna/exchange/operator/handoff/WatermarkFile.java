@@ -1,4 +1,4 @@
-package com.lucerna.exchange.operator.legacy;
+package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.TomlFiles;
@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Stores the {@link ArchiveWatermark} under rules whose log cannot, in the format of release b9a7f895. Not thread-safe. */
+/**
+ * Stores the {@link ArchiveWatermark}, in the format of release b9a7f895. An operator prunes by its watermark before the log
+ * has it, and released rules log none. Not thread-safe.
+ */
 public final class WatermarkFile {
     private static final Pattern FORMAT =
             Pattern.compile("(?:(NONE|LOST) )?([0-9]{1,18}|" + Long.MAX_VALUE + ") ([0-9]{1,18}) [0-9]+ -?[0-9]+");
