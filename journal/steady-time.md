@@ -64,5 +64,7 @@ Another model tested the change, so its findings are model-labelled. Each fix ha
 | The new cluster is down for 6 s just after a handoff, while the old one still runs (simulator) | The timer was late: the restarted operators took their replay of the last batch for the moment at which it was logged | That moment counts only on an operator that saw the old leader's log grow |
 | Operators, gateway and SDK each of the last release or of this build, in all 8 combinations, with a login and an order during and after steps of 10 hours in each direction (real processes) | All 40 orders were accepted | |
 
+At first the waiting leader accepted inputs and only delayed its batches, so a request was stamped with the fast clock and outlived its lifetime. It now accepts none.
+
 No part of the operator's clock code proved unnecessary. The median, the step filter and the slewing serve absolute expiries, and the
 remaining branches serve earlier rules.

@@ -3,10 +3,12 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.Inputs;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +84,21 @@ final class SteadyTimeScenarioTest extends ClockStepScenarios {
         driver.advanceTimeWithoutOutage(1_000);
 
         assertThat(describeBook()).isEqualTo(expectedBook);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, true", "3600000, true", "3600000, false"})
+    void disconnectWithATimeFromBeforeTheStepKeepsItsGracePeriod(long stepMs, boolean isUndone) {
+        LoginOutputDecoder login = driver.logInKey(A, true);
+        placeOrder(A, Side.BUY, 1, 100);
+        long disconnectTimeMs = driver.getSteadyTimeMs() - 80;
+        startStep(stepMs);
+        driver.executeInputs(Inputs.encodeTimedDisconnect(login.sessionId(), login.connectionId(), disconnectTimeMs));
+        confirmStep(isUndone ? 0 : stepMs);
+        driver.advanceTime(749);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
     }
 
     @ParameterizedTest

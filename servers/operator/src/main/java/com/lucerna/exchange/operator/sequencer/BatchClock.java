@@ -48,10 +48,16 @@ final class BatchClock {
         }
     }
 
+    /** While this is true the leader must accept no input, because a request would be stamped with the later clock. */
+    boolean awaitsTiebreak(ClusterState state) {
+        readLatestTimeMs(state);
+        return rulesVersion >= RulesVersion.V5 && clock.awaitsTiebreak();
+    }
+
     /** Reads the times for the entries after {@code state}. Returns false, and none may be appended, while they are unknown. */
     boolean tryAdvanceTime(ClusterState state) {
         long latestMs = readLatestTimeMs(state);
-        if (!clock.hasCurrentMajority() || (rulesVersion >= RulesVersion.V5 && clock.awaitsTiebreak())) {
+        if (!clock.hasCurrentMajority()) {
             return false;
         }
         // Without a steady time this leader has appended no batch, so it has executed every batch of its log.

@@ -139,9 +139,11 @@ public final class LogClock {
         return steadyClock.isSet();
     }
 
-    /** Returns whether one of two disagreeing wall clocks would measure the outage, and a third operator may yet decide. */
+    /** Returns whether a wall clock that no other confirms would measure the outage, and another operator may yet decide. */
     boolean awaitsTiebreak() {
-        return isMedianDisputed && !hasSteadyTime() && monotonicMs - startMonotonicMs < TIEBREAK_TIMEOUT_MS;
+        return (isMedianDisputed || !hasCurrentMajority())
+                && !hasSteadyTime()
+                && monotonicMs - startMonotonicMs < TIEBREAK_TIMEOUT_MS;
     }
 
     /** Returns the present steady time, or 0 until this operator has led or heard of it. */

@@ -106,7 +106,10 @@ public final class Sequencer {
             disconnectBarrier.reset();
             reads.refuseReads();
             registry.setDepositCursor(-1);
-        } else if (!isAccepting && canAppendBatches() && progress.getVerifiedIndex() >= raft.getTermStartIndex()) {
+        } else if (!isAccepting
+                && canAppendBatches()
+                && progress.getVerifiedIndex() >= raft.getTermStartIndex()
+                && !clock.awaitsTiebreak(appender.getProjectedState())) {
             isAccepting = true;
             acceptingTerm = raft.getTerm();
             queuedDepositNumber = 0;

@@ -82,6 +82,37 @@ class CancelOnDisconnectTest {
         });
     }
 
+    @Test
+    void disconnectKeepsItsTimeWhileARestartedLeaderWaitsForAThirdClock() {
+        assertFillCount(0, simulation -> {
+            var operators = simulation.getActiveCluster().getOperators();
+            var restarts = operators.stream().map(OperatorServer::kill).toList();
+            operators.getFirst().getHost().setClockOffsetMs(3_600_000);
+            detachMaker(simulation).close();
+            simulation.runForMs(3_000);
+            restarts.subList(0, 2).forEach(Runnable::run);
+            simulation.runForMs(3_000);
+            restarts.getLast().run();
+            simulation.runForMs(400);
+            sendTakerOrder(simulation);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3_600_000, -3_600_000})
+    void disconnectKeepsItsTimeIfTheClocksStepDuringAnOutage(long stepMs) {
+        assertFillCount(0, simulation -> {
+            Runnable resume = injectOnAll(simulation, OperatorServer::pause);
+            simulation.runForMs(500);
+            detachMaker(simulation).close();
+            simulation.getActiveCluster().listHosts().forEach(host -> host.setClockOffsetMs(stepMs));
+            simulation.runForMs(2_000);
+            resume.run();
+            simulation.runForMs(400);
+            sendTakerOrder(simulation);
+        });
+    }
+
     private static void sellAfterGatewayFault(
             Simulation simulation, Function<GatewayServer, Runnable> fault, long delayMs) {
         detachMaker(simulation);

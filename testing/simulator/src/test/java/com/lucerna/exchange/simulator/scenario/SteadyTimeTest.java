@@ -163,6 +163,27 @@ class SteadyTimeTest {
         });
     }
 
+    @Test
+    void requestDoesNotOutliveItsLifetimeWhileTheLeaderWaitsForAThirdClock() {
+        runScript(1, RulesVersion.CURRENT, simulation -> {
+            simulation.workload.setAnswerLimitMs(FaultSchedules.ANSWER_LIMIT_MS);
+            assertThat(simulation.workload.sendProbe()).isEqualTo(ResultCode.OK);
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            List<Runnable> restarts =
+                    operators.stream().map(OperatorServer::kill).toList();
+            operators.getFirst().getHost().setClockOffsetMs(3_600_000);
+            simulation.runForMs(2_000);
+            restarts.subList(0, 2).forEach(Runnable::run);
+            simulation.runForMs(2_000);
+            List<ResultCode> codes = simulation.workload.submitCommand(new Commands().setDeadManSwitch(0, 0));
+            simulation.runForMs(5_500);
+            restarts.getLast().run();
+            simulation.waitUntil("the outcome", () -> !codes.isEmpty() || simulation.workload.getRefusedCount() > 0);
+
+            assertThat(codes).doesNotContain(ResultCode.OK);
+        });
+    }
+
     private static void assertTimerFiresOnTime(int seed, int rulesVersion, Consumer<Simulation> faults) {
         runScript(seed, rulesVersion, simulation -> {
             long orderId = placeGuardedBid(simulation);
