@@ -4,10 +4,9 @@ import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 
 /** API keys and their sessions. */
 public final class Sessions {
@@ -16,8 +15,8 @@ public final class Sessions {
     public final Table table;
     public final StoredResults results;
 
-    /** Derived: the ids of the connected sessions. No set is empty. */
-    private final Int2ObjectHashMap<IntHashSet> connectedIdsByShard = new Int2ObjectHashMap<>();
+    /** Derived: the ids of the connected sessions, by (shardId, sessionId). */
+    private final SortedIndex connectedIds;
 
     private final long sessionsAddress;
     private int keyCount;
@@ -27,6 +26,7 @@ public final class Sessions {
         table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_SESSIONS);
         keyIds = new IdSet(store, "key ids", EngineLimits.MAX_ID);
         results = new StoredResults(store);
+        connectedIds = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_SESSIONS));
         sessionsAddress = table.getAddress();
     }
 
@@ -65,7 +65,7 @@ public final class Sessions {
     }
 
     public boolean hasConnectedSession() {
-        return !connectedIdsByShard.isEmpty();
+        return !connectedIds.isEmpty();
     }
 
     /** Moves a writable session to {@code shardId}. */
@@ -73,25 +73,24 @@ public final class Sessions {
         setDisconnected(session);
         SessionRecord.IS_CONNECTED.set(session, 1);
         SessionRecord.SHARD_ID.set(session, shardId);
-        connectedIdsByShard.computeIfAbsent(shardId, _ -> new IntHashSet()).add(SessionRecord.SESSION_ID.get(session));
+        int sessionId = SessionRecord.SESSION_ID.get(session);
+        connectedIds.addEntry(shardId, sessionId, sessionId);
     }
 
     /** The session must be writable. */
     public void setDisconnected(long session) {
-        int shardId = SessionRecord.SHARD_ID.get(session);
-        IntHashSet sessionIds = connectedIdsByShard.get(shardId);
-        if (sessionIds != null && sessionIds.remove(SessionRecord.SESSION_ID.get(session)) && sessionIds.isEmpty()) {
-            connectedIdsByShard.remove(shardId);
+        if (SessionRecord.IS_CONNECTED.get(session) != 0) {
+            connectedIds.removeEntry(SessionRecord.SHARD_ID.get(session), SessionRecord.SESSION_ID.get(session));
+            SessionRecord.IS_CONNECTED.set(session, 0);
         }
-        SessionRecord.IS_CONNECTED.set(session, 0);
     }
 
-    /** Returns the ids of the sessions that are connected on {@code shardId}, in ascending order. */
-    public int[] listConnectedIds(int shardId) {
-        IntHashSet sessionIds = connectedIdsByShard.get(shardId);
-        return sessionIds == null
-                ? new int[0]
-                : sessionIds.stream().mapToInt(Integer::intValue).sorted().toArray();
+    /** Returns the session with the lowest id that is connected on {@code shardId}, or no record. */
+    public long findFirstConnectedSession(int shardId) {
+        long node = connectedIds.findHigherNode(shardId, 0);
+        return node != NO_RECORD && SortedIndex.getMajor(node) == shardId
+                ? findSession(SortedIndex.getValue(node))
+                : NO_RECORD;
     }
 
     public long findSession(int sessionId) {

@@ -150,8 +150,9 @@ final class Connections {
 
     /** With a positive {@code usedGraceMs}, timers may be due afterwards. */
     void endSessionsOfShard(int shardId, long usedGraceMs) {
-        for (int sessionId : sessions.listConnectedIds(shardId)) {
-            endSession(sessions.findSession(sessionId), SessionEndReason.GATEWAY_LOST, usedGraceMs);
+        long session = sessions.findFirstConnectedSession(shardId);
+        for (; session != NO_RECORD; session = sessions.findFirstConnectedSession(shardId)) {
+            endSession(session, SessionEndReason.GATEWAY_LOST, usedGraceMs);
         }
     }
 
