@@ -227,3 +227,20 @@ An independent model tester compared these tests with b9a7f895. The repairs are 
 | `BoundedWorkTest`: 21 stops in a slice instead of 31 | As strict: the budget is the same, and each stop now takes a step |
 | `DifferentialTest` requires fewer reasons | As strict: `StopRemainderScenarioTest` has the two that are left out, and rules 5 do not emit `TRIGGER_REJECTED` |
 | `DeferredTriggerDifferentialTest`, `WebApiTest`, `ExportCommandTest` | Stricter |
+
+## Outage prices and the insurance cap
+
+A model that wrote none of these changes read them. Its verdicts are model-labelled, and the repairs are its own.
+
+| Change | Verdict |
+| --- | --- |
+| `Collusion` accepted `NO_MARK_PRICE` for any withdrawal | **Weaker**, and repaired: only during a grace period with a frozen mark |
+| `Collusion` waits out the grace period before it checks deficits | Right: only a frozen mark makes it wait, and the vault is still checked after every action |
+| Two cases of `FundingLimitTest`, and `fundingRemainderGoesToTheInsuranceFund`, report a price after their step of time | As strict: the amounts are the same |
+| `positionAtAStalePriceGetsNoLeverage` has no outage | As strict, with the cases after an outage in `OutagePriceScenarioTest` |
+| `haircutIsProportionalToTheGains` doubles the fund; `fundThatExactlyCoversTheDeficitSparesTheCounterparty` removes the cap | As strict: the draw, the haircuts and the boundary are the same |
+| `MigrationRunbookTest` settles both markets in one command | Stricter: a fall of 40% in place of 20%, and the counterparty's cash is checked |
+| `RandomHistory` draws `SetInsuranceCap` | As strict: the outcomes reached are still checked |
+| `DifferentialTest` started no history under rules version 4 once version 5 was current | **Weaker**, and repaired |
+
+The tester changed one test itself: `medianOfOldAndNewReportsLiquidatesNobody` uses an index without a timeout, since no other keeps old reports now. Its assertions are the same.

@@ -34,3 +34,17 @@ The accounts, positions and prices of `bench/workloads/crash.toml` ran on the en
 
 Half of the fund is over three times the largest draw, and leaves half for the other markets. A window of 24 hours gives an administrator time to halt the market or refill the fund.
 It is fixed, not sliding, so two gaps on either side of its end take three quarters.
+
+## An independent test
+
+A model that did not write the change found two ways in which one market emptied the fund.
+
+| Find | Fix |
+| --- | --- |
+| A price spiked and gapped back within one gain hold, so its drift was 0. Accounts that had opened at the spike were charged in full to other markets, where they held one lot each | A loss counts from the worst mark at which the market traded in the hold. Counting from the worst of all marks failed `ReportOrderPropertyTest`, since those depend on the order of reports |
+| A winner spent its gain on fees. No gain was left, so the fund paid beyond the cap while the fee account kept the money | The fee account pays first |
+
+The second came from 2,644 random histories of colluders with gaps in one market. In 12 the fund lost more than the cap. With the fix, none drew beyond a cap, and two charged
+a part of a cross-margin deficit to the other market.
+
+`crash.toml` at scale 0.02 on a real cluster, before these fixes, had 318 bankruptcies and no violation. The largest draw was 2,023 under a cap of 87,637.

@@ -44,3 +44,16 @@ A load test breached 75,000 accounts and reported only 24,255 as liquidated, fro
 | 3 million, down to -25% | 74,905 | 74,905 | 0 | 35,128 | 22,021 |
 
 So the engine misses no account. Liquidating them within 5 s takes 7,000 batches a second at this budget. `PriceGapTest` checks the same property on a smaller state.
+
+## An independent test
+
+A model that did not write the change tested it.
+
+| Find | Fix |
+| --- | --- |
+| After an outage of 6 s an old index was still fresh. A hedged account had 5,000 at the mixed marks and 2,000 at the true ones. It lost 2,400 to an accomplice, and the fund paid 400 | An outage makes earlier reports stale, so short and long outages now have one rule. A leveraged resting order that is hit before the next report is cancelled |
+| Cancel-only mode, which the runbook recommends, froze the marks between two reports. After the grace period a counterparty paid a haircut of 1,000, although every source had reported | An outdated mark follows the index until it is current. A halt still freezes it, since the administrator may distrust the index |
+| With ten stops in each market, `ReportOrderPropertyTest` fails: the order of reports decides which stop reaches the book first | None; the manual states it. Letting all stops wait for all markets was tried. It lets one halted market delay every stop by 30 s, and the test still failed, at seed 5 |
+
+On real processes with the first two fixes, a hedged account went through eight outages, each with a fall of 7% and 2 s between the two markets' reports. Operators, a majority and the gateways
+were paused, the gateways were cut off, a majority, the gateways, and all operators and gateways were killed, and the last outage ended in cancel-only mode. No position or total equity changed.

@@ -269,12 +269,16 @@ final class Collusion implements AutoCloseable {
                 marketId, draws.pickOne(-1, 1) * draws.pickOne(0L, 150_000L, 3_000_000L, 50_000_000L));
     }
 
-    /** A mark that was frozen before an outage pauses the scan until the end of the grace period. */
-    private void finishRiskScan() {
-        if (driver.getTimeMs() < graceEndTimeMs
+    /** A mark that was frozen before an outage is outdated until the end of the grace period. */
+    private boolean mayHaveOutdatedMark() {
+        return driver.getTimeMs() < graceEndTimeMs
                 && MARKET_IDS.stream()
                         .map(marketId -> driver.queryMarket(marketId).mode())
-                        .anyMatch(mode -> mode == MarketMode.HALTED || mode == MarketMode.CANCEL_ONLY)) {
+                        .anyMatch(mode -> mode == MarketMode.HALTED || mode == MarketMode.CANCEL_ONLY);
+    }
+
+    private void finishRiskScan() {
+        if (mayHaveOutdatedMark()) {
             driver.advanceTimeWithoutOutage(graceEndTimeMs - driver.getTimeMs());
         }
         driver.drainPendingWork();
@@ -386,14 +390,12 @@ final class Collusion implements AutoCloseable {
 
     private void withdrawMost(int accountId) {
         long amount = driver.queryAccount(accountId).withdrawable();
-        assertThat(driver.sendCommand(accountId, Commands.encodeWithdraw(amount))
-                        .code())
-                .isIn(
-                        ResultCode.OK,
-                        ResultCode.INVALID_AMOUNT,
-                        ResultCode.MARKET_MODE,
-                        ResultCode.NO_MARK_PRICE,
-                        ResultCode.IN_LIQUIDATION);
+        ResultCode code =
+                driver.sendCommand(accountId, Commands.encodeWithdraw(amount)).code();
+        if (code != ResultCode.NO_MARK_PRICE || !mayHaveOutdatedMark()) {
+            assertThat(code)
+                    .isIn(ResultCode.OK, ResultCode.INVALID_AMOUNT, ResultCode.MARKET_MODE, ResultCode.IN_LIQUIDATION);
+        }
     }
 
     private void reportPrices() {

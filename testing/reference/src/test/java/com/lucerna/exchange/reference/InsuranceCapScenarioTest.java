@@ -81,6 +81,27 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         checkDraws(1_000, 0, 0);
     }
 
+    /** After an outage the gain hold of the spike lasts until the gap back, so the drift of market 1 is 0. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 200})
+    void gapBackFromASpikeIsChargedToItsOwnMarket(int spikePrice) {
+        createAmpleTraders(D);
+        executeTrade(1, D, B, 1, 100);
+        executeTrade(2, A, B, 1, 100);
+        executeTrade(3, C, B, 1, 100);
+        driver.advanceTime(6_000);
+        reportPrice(1, spikePrice);
+        for (int accountId : new int[] {A, C}) {
+            boolean isLong = spikePrice > 100;
+            executeTrade(1, isLong ? accountId : B, isLong ? B : accountId, 8_000 / spikePrice, spikePrice);
+        }
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, 10_000L, 2, 9_999L, 3, 9_999L)));
+        driver.drainPendingWork();
+
+        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).isBetween(convertToCash(999.98), convertToCash(1_000));
+        checkDraws(1_000);
+    }
+
     @ParameterizedTest
     @CsvSource({"75, 1000, 500", "85, 500, 0", "90, 0, 0"})
     void deficitThatTheBookAbsorbsIsNotDrawn(int bidPrice, int draw, int haircut) {
@@ -120,6 +141,24 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         driver.depositCash(A, convertToCash(1_200));
 
         checkDraws(300, 0, 0);
+    }
+
+    /** The scan waits for the price of market 2, where B pays its whole gain as a fee. */
+    @Test
+    void gainThatWasSpentOnFeesIsTakenFromTheFeeAccount() {
+        var otherParameters = new MarketParameters(2);
+        otherParameters.takerFeePpm = 10_000;
+        driver.administerExchange(otherParameters.encodeCommand());
+        createAmpleTraders(D);
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, B, D, 1, 100);
+        driver.advanceTime(6_000);
+        reportPrice(1, 60);
+        executeTrade(2, B, D, 4_000, 100);
+        reportPrice(2, 100);
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
+        assertThat(getCash(Limits.FEE_ACCOUNT_ID)).isEqualTo(convertToCash(2_001));
     }
 
     /** Rules version 4 has released the gains. */

@@ -2,10 +2,12 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +84,8 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
 
     @Test
     void medianOfOldAndNewReportsLiquidatesNobody() {
+        // Only an index without a timeout keeps reports from before an outage.
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
         reportPrice(B, 2, 100);
         reportPrice(C, 2, 100);
         driver.advanceTime(6_000);
@@ -118,6 +122,61 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
 
         driver.advanceTime(1);
         assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(1);
+    }
+
+    /** The runbook recommends cancel-only mode after an outage. */
+    @ParameterizedTest
+    @CsvSource({"6000, CANCEL_ONLY", "12000, CANCEL_ONLY", "12000, POST_ONLY"})
+    void modeChangeBetweenTwoReportsFreezesNoOutdatedMark(long outageMs, MarketMode mode) {
+        driver.advanceTime(outageMs);
+        driver.takeOutputs();
+        reportPrice(1, 70);
+        driver.administerExchange(Commands.encodeMarketMode(0, mode));
+        reportPrice(2, 70);
+        reportPrice(2, 60);
+        driver.advanceTimeWithoutOutage(GRACE_MS);
+        driver.drainPendingWork();
+
+        assertThat(takeMessages(BalanceEventDecoder.class)).isEmpty();
+        assertThat(driver.queryMarket(2).markPriceTicks()).isEqualTo(convertToTicks(70));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CANCEL_ONLY, CANCEL_ONLY", "OPEN, HALTED"})
+    void outageMovesNoMarkThatWasFrozenOrIsHalted(MarketMode modeBefore, MarketMode modeAfter) {
+        driver.administerExchange(Commands.encodeMarketMode(2, modeBefore));
+        driver.advanceTime(12_000);
+        driver.administerExchange(Commands.encodeMarketMode(2, modeAfter));
+        reportPrice(2, 70);
+
+        assertThat(driver.queryMarket(2).markPriceTicks()).isEqualTo(convertToTicks(100));
+    }
+
+    /** A's equity is 5,000 at the mixed marks, and 2,000 at the true ones. It tries to lose 2,400 to C. */
+    @ParameterizedTest
+    @ValueSource(longs = {6_000, 12_000})
+    void equityAtMixedMarksCannotBeTradedAway(long outageMs) {
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(50_000));
+        driver.advanceTime(outageMs);
+        reportPrice(2, 70);
+        placeOrder(C, Side.SELL, 100, 94, order -> order.marketId = 2);
+        placeOrder(A, Side.BUY, 100, 94, order -> order.marketId = 2);
+        reportPrice(1, 70);
+        driver.drainPendingWork();
+
+        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).isEqualTo(convertToCash(50_000));
+        assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(2_000));
+    }
+
+    @Test
+    void returnToRulesVersion4RestoresLeverageAfterAShortOutage() {
+        driver.depositCash(A, convertToCash(1_000));
+        placeOrder(B, Side.SELL, 1, 100);
+        driver.advanceTime(6_000);
+        assertThat(placeOrder(A, Side.BUY, 1, 100).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
+
+        executor.setRulesVersion(RulesVersion.V4);
+        assertThat(placeOrder(A, Side.BUY, 1, 100).filledLots()).isOne();
     }
 
     @Test

@@ -98,6 +98,8 @@ public final class Market {
     public boolean hasScanState() {
         return (MarketRecord.DRIFT.get(record)
                         | MarketRecord.SCAN_DRIFT.get(record)
+                        | MarketRecord.MAX_FILL_DRIFT.get(record)
+                        | MarketRecord.MIN_FILL_DRIFT.get(record)
                         | MarketRecord.UNSETTLED_FUNDING.get(record)
                         | MarketRecord.SCAN_FUNDING.get(record)
                         | MarketRecord.PREVIOUS_MARGIN_PPM.get(record)
@@ -181,7 +183,12 @@ public final class Market {
 
     public boolean isFresh(long timeMs, long nowMs) {
         long timeoutMs = MarketRecord.INDEX_TIMEOUT_MS.get(record);
-        return timeoutMs == 0 || nowMs - timeMs <= timeoutMs;
+        return timeoutMs == 0 || (nowMs - timeMs <= timeoutMs && !precedesOutageEnd(timeMs));
+    }
+
+    boolean precedesOutageEnd(long timeMs) {
+        long outageEndMs = MarketRecord.OUTAGE_END_TIME_MS.get(record);
+        return outageEndMs != 0 && timeMs < outageEndMs;
     }
 
     public boolean hasFreshIndex(long nowMs) {
@@ -193,13 +200,14 @@ public final class Market {
         return hasMode(MarketMode.OPEN) && hasFreshIndex(nowMs);
     }
 
-    /** Returns the last time at which a market that has an index is live, or -1 if it is not open. */
+    /** Returns the last time at which a market that has an index is live, or -1 if there is none. */
     long getLiveUntilMs() {
-        if (!hasMode(MarketMode.OPEN)) {
+        long indexTimeMs = MarketRecord.INDEX_TIME_MS.get(record);
+        if (!hasMode(MarketMode.OPEN) || !isFresh(indexTimeMs, indexTimeMs)) {
             return -1;
         }
         long timeoutMs = MarketRecord.INDEX_TIMEOUT_MS.get(record);
-        return timeoutMs == 0 ? Long.MAX_VALUE : MarketRecord.INDEX_TIME_MS.get(record) + timeoutMs;
+        return timeoutMs == 0 ? Long.MAX_VALUE : indexTimeMs + timeoutMs;
     }
 
     public boolean isValidPrice(long priceTicks) {

@@ -99,8 +99,24 @@ public final class MarketRecord {
     /** What was charged to it in that window beyond its draws. */
     public static final Field.Int64 INSURANCE_EXCESS = LAYOUT.addInt64("insuranceExcess");
 
+    /** The steady time of the end of the last outage after which the market was open, or 0. */
+    static final Field.Int64 OUTAGE_END_TIME_MS = LAYOUT.addInt64("outageEndTimeMs");
+
+    /** The highest drift at the start of the gain hold or at a fill since then. It is 0 outside a hold. */
+    public static final Field.Int64 MAX_FILL_DRIFT = LAYOUT.addInt64("maxFillDrift");
+
+    /** The lowest such drift. */
+    public static final Field.Int64 MIN_FILL_DRIFT = LAYOUT.addInt64("minFillDrift");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V5, MARK_SOURCE_TIME_MS, INSURANCE_DRAWN, INSURANCE_EXCESS)
+            .introduceFields(
+                    RulesVersion.V5,
+                    MARK_SOURCE_TIME_MS,
+                    INSURANCE_DRAWN,
+                    INSURANCE_EXCESS,
+                    OUTAGE_END_TIME_MS,
+                    MAX_FILL_DRIFT,
+                    MIN_FILL_DRIFT)
             .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM, RESUME_TIME_MS)
             .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 

@@ -288,6 +288,17 @@ public final class Markets {
             market.prepareWrite();
             MarketRecord.CODEC.clearLaterFields(market.record, rulesVersion);
             indexMarkSourceTime(market);
+            indexLiveTime(market);
+        }
+    }
+
+    /** Makes the open markets' reports from before {@code timeMs} stale, so that their marks give no leverage. */
+    void recordOutageEnd(long timeMs) {
+        for (Market market : listedMarkets) {
+            if (market.hasMode(MarketMode.OPEN)) {
+                market.updateField(MarketRecord.OUTAGE_END_TIME_MS, timeMs);
+                indexLiveTime(market);
+            }
         }
     }
 
@@ -300,6 +311,9 @@ public final class Markets {
             market.prepareWrite();
             if (MarketRecord.INDEX_TIME_MS.get(market.record) != 0) {
                 MarketRecord.INDEX_TIME_MS.add(market.record, shiftMs);
+            }
+            if (MarketRecord.OUTAGE_END_TIME_MS.get(market.record) != 0) {
+                MarketRecord.OUTAGE_END_TIME_MS.add(market.record, shiftMs);
             }
             if (MarketRecord.MARK_SOURCE_TIME_MS.get(market.record) != 0) {
                 MarketRecord.MARK_SOURCE_TIME_MS.add(market.record, shiftMs);

@@ -1,11 +1,20 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+
 /**
  * Tells which marks still depend on a report from before the last outage. Equity that mixes such a mark with newer ones
  * never existed, so nothing irreversible may follow from it. No mark is outdated outside the grace period.
  */
 public final class OutagePrices {
     private OutagePrices() {}
+
+    /** Must follow the update of the grace period for a batch at {@code steadyMs}. */
+    static void expireReports(ExchangeState state, long steadyMs) {
+        if (isProtectionActive(state) && getOutageEndMs(state) == steadyMs) {
+            state.markets.recordOutageEnd(steadyMs);
+        }
+    }
 
     /**
      * Must accompany each computation of a writable market's mark from its index. During the grace period a source that
@@ -34,6 +43,16 @@ public final class OutagePrices {
         return isProtectionActive(state)
                 && MarketRecord.MARK_SOURCE_TIME_MS.get(market.record) < getOutageEndMs(state)
                 && !market.isRetired();
+    }
+
+    /**
+     * Returns whether a market that is not open left that mode with an outdated mark. That mark follows the index until
+     * it is current, or the mix of prices would outlast the grace period. A halt freezes any mark, as the index may be wrong.
+     */
+    public static boolean defersFreeze(ExchangeState state, Market market) {
+        return !market.hasMode(MarketMode.HALTED)
+                && isOutdated(state, market)
+                && market.precedesOutageEnd(MarketRecord.MARK_SOURCE_TIME_MS.get(market.record));
     }
 
     public static boolean hasOutdatedPosition(ExchangeState state, long account) {

@@ -57,6 +57,7 @@ public final class RuleClocks {
             }
             long steadyMs = getSteadyMs(global) + elapsedMs;
             OutageGrace.updateGrace(state, steadyMs, elapsedMs + stepMs);
+            OutagePrices.expireReports(state, steadyMs);
             long servedMs = state.sessions.hasConnectedSession() ? Math.min(elapsedMs, MAX_SERVED_GAP_MS) : 0;
             GlobalRecord.OUTAGE_MS.add(global, nowMs - state.getNowMs() - servedMs);
             GlobalRecord.EARLIEST_OFFSET_MS.set(global, earliestMs - nowMs);

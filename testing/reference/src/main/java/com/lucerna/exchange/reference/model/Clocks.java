@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
@@ -92,6 +93,11 @@ final class Clocks {
         outageStartMs = 0;
         hasPreviousBatch = state.hasRules(RulesVersion.V4);
         extendGraceIfGatewaysAreLost(steadyMs);
+        if (state.hasRules(RulesVersion.V5) && state.graceEndTimeMs == steadyMs + 30_000) {
+            state.markets.values().stream()
+                    .filter(market -> market.mode == MarketMode.OPEN)
+                    .forEach(market -> market.outageEndTimeMs = steadyMs);
+        }
         boolean endsGrace = state.steadyMs < state.graceEndTimeMs && state.graceEndTimeMs <= steadyMs;
         state.isScanRequested |= endsGrace;
         state.retryRound += endsGrace && state.hasRules(RulesVersion.V5) ? 1 : 0;
@@ -167,6 +173,7 @@ final class Clocks {
         for (Market market : state.markets.values()) {
             market.indexTimeMs += market.indexTimeMs == 0 ? 0 : shiftMs;
             market.markSourceTimeMs += market.markSourceTimeMs == 0 ? 0 : shiftMs;
+            market.outageEndTimeMs += market.outageEndTimeMs == 0 ? 0 : shiftMs;
             market.lastSampleSecond = shiftMs == 0 ? market.lastSampleSecond : 0;
             market.sources.replaceAll(
                     (keyId, source) -> new Market.Source(keyId, source.priceTicks(), source.timeMs() + shiftMs));

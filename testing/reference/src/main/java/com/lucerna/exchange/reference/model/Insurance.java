@@ -54,7 +54,7 @@ final class Insurance {
         }
         claimsByAccount.merge(account.id, change, Math::addExact);
         Map<Integer, Long> weights =
-                collectWeights(account, position -> -Solvency.computeDriftValue(position.market, position.lots));
+                collectWeights(account, position -> Solvency.computeMaxLoss(position.market, position.lots));
         if (weights.isEmpty()) {
             weights = collectWeights(account, Position::computeNotional);
         }

@@ -49,7 +49,10 @@ final class Market {
     long nextFundingTimeMs;
     long drift;
     long scanDrift;
+    long maxFillDrift;
+    long minFillDrift;
     long markSourceTimeMs;
+    long outageEndTimeMs;
     int previousMarginPpm;
     long resumeTimeMs;
 
@@ -130,7 +133,12 @@ final class Market {
     }
 
     boolean isFresh(long timeMs, long nowMs) {
-        return parameters.indexTimeoutMs == 0 || nowMs - timeMs <= parameters.indexTimeoutMs;
+        return parameters.indexTimeoutMs == 0
+                || (nowMs - timeMs <= parameters.indexTimeoutMs && !precedesOutageEnd(timeMs));
+    }
+
+    boolean precedesOutageEnd(long timeMs) {
+        return outageEndTimeMs != 0 && timeMs < outageEndTimeMs;
     }
 
     boolean hasFreshIndex(long nowMs) {

@@ -92,7 +92,10 @@ final class Pricing {
         if (!wasFresh) {
             resumeMarket(market);
         }
-        if (!isMarkFrozen(market)) {
+        boolean isFreezeDeferred = market.mode != MarketMode.HALTED
+                && state.isOutdated(market)
+                && market.precedesOutageEnd(market.markSourceTimeMs);
+        if (!isMarkFrozen(market) || isFreezeDeferred) {
             recordMarkSources(market);
             moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs);
         }

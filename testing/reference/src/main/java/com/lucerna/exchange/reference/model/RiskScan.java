@@ -91,7 +91,12 @@ final class RiskScan {
     /** Drops the state that rules version 4 lacks. */
     void returnToVersion4() {
         state.accounts.values().forEach(account -> account.isIdle = false);
-        state.markets.values().forEach(market -> market.markSourceTimeMs = 0);
+        state.markets.values().forEach(market -> {
+            market.markSourceTimeMs = 0;
+            market.outageEndTimeMs = 0;
+            market.maxFillDrift = 0;
+            market.minFillDrift = 0;
+        });
         state.insurance.returnToVersion4();
     }
 
@@ -114,13 +119,12 @@ final class RiskScan {
         if (phase == Phase.SCANNING) {
             endScanning();
         } else if (phase == Phase.MEASURING) {
-            long lastDraw = gainTotal > 0 || !state.hasRules(RulesVersion.V5)
+            long feePayment = gainTotal > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
+            ledger.chargeHaircut(state.feeAccount, feePayment);
+            long lastDraw = gainTotal > 0 || feePayment > 0 || !state.hasRules(RulesVersion.V5)
                     ? 0
                     : Math.min(state.fund.cash - state.insurance.reserve, computeShortfall());
             state.insurance.addToReserve(lastDraw);
-            long feePayment =
-                    gainTotal > 0 || lastDraw > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
-            ledger.chargeHaircut(state.feeAccount, feePayment);
             phase = gainTotal > 0 || lastDraw > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());

@@ -66,7 +66,11 @@ final class Solvency {
         if (!needsAnotherScan) {
             isHolding = false;
             gainOffsets.clear();
-            state.markets.values().forEach(market -> market.drift = market.scanDrift);
+            for (Market market : state.markets.values()) {
+                market.drift = market.scanDrift;
+                market.maxFillDrift = 0;
+                market.minFillDrift = 0;
+            }
             state.markets.values().stream()
                     .filter(market -> market.isLive(state.steadyMs))
                     .forEach(market -> market.previousMarginPpm = 0);
@@ -76,6 +80,10 @@ final class Solvency {
     void recordFill(EventWriter.Fill fill) {
         if (isHolding) {
             Market market = fill.market();
+            if (state.hasRules(RulesVersion.V5)) {
+                market.maxFillDrift = Math.max(market.maxFillDrift, market.drift);
+                market.minFillDrift = Math.min(market.minFillDrift, market.drift);
+            }
             long addedLots = Arithmetic.getSign(fill.side()) * fill.lots();
             addGain(
                     fill.account(),
@@ -126,7 +134,13 @@ final class Solvency {
                 : Math.max(0, Math.min(account.cash - account.computeOwedFunding(), equity - reserve - held));
     }
 
-    static long computeDriftValue(Market market, long lots) {
+    static long computeMaxLoss(Market market, long lots) {
+        long nanoticks = Math.subtractExact(market.drift, lots > 0 ? market.maxFillDrift : market.minFillDrift);
+        return -divideCeil(multiply(lots, market.unit, nanoticks), Arithmetic.BILLION)
+                .longValueExact();
+    }
+
+    private static long computeDriftValue(Market market, long lots) {
         return divideCeil(multiply(lots, market.unit, market.drift), Arithmetic.BILLION)
                 .longValueExact();
     }

@@ -93,8 +93,14 @@ public final class GainHold {
         return Math.abs(drift) > LARGE_DRIFT_PER_MARGIN_PPM * marginPpm * market.getMarkTicks();
     }
 
-    /** Records one party's side of a trade during a hold. */
+    /** Records one party's side of a trade in a writable market during a hold. */
     void recordFill(Trade trade, int accountId, int side, long fee) {
+        if (state.getRules().capsInsuranceByMarket()) {
+            long record = trade.market.record;
+            long drift = MarketRecord.DRIFT.get(record);
+            MarketRecord.MAX_FILL_DRIFT.set(record, Math.max(drift, MarketRecord.MAX_FILL_DRIFT.get(record)));
+            MarketRecord.MIN_FILL_DRIFT.set(record, Math.min(drift, MarketRecord.MIN_FILL_DRIFT.get(record)));
+        }
         addOffset(
                 accountId,
                 trade.computeEquityChange(side)
@@ -163,7 +169,7 @@ public final class GainHold {
         }
         GlobalRecord.HOLD_STAGE.set(global, NO_HOLD);
         for (Market market : state.markets.changedMarkets.listMarkets()) {
-            market.updateField(MarketRecord.DRIFT, MarketRecord.SCAN_DRIFT.get(market.record));
+            resetDrift(market, MarketRecord.SCAN_DRIFT.get(market.record));
             if (market.isLive(state.getSteadyMs())) {
                 market.updateField(MarketRecord.PREVIOUS_MARGIN_PPM, 0);
             }
@@ -174,13 +180,19 @@ public final class GainHold {
         if (!isActive() && state.getRules().resetsDriftAtHoldStart()) {
             // The offsets omit earlier fills, so the gains must omit earlier moves.
             for (Market market : state.markets.changedMarkets.listMarkets()) {
-                market.updateField(MarketRecord.DRIFT, 0);
+                resetDrift(market, 0);
             }
         }
         if (state.getRules().holdsGains()) {
             GlobalRecord.HOLD_NUMBER.add(global, isActive() ? 0 : 1);
             GlobalRecord.HOLD_STAGE.set(global, Math.max(GlobalRecord.HOLD_STAGE.get(global), stage));
         }
+    }
+
+    private static void resetDrift(Market market, long drift) {
+        market.updateField(MarketRecord.DRIFT, drift);
+        market.updateField(MarketRecord.MAX_FILL_DRIFT, 0);
+        market.updateField(MarketRecord.MIN_FILL_DRIFT, 0);
     }
 
     private long getOffset(int accountId) {
@@ -190,7 +202,14 @@ public final class GainHold {
                 : 0;
     }
 
-    static long computeDriftValue(Market market, int lots) {
+    /** Returns the most that the drift can have cost a position of {@code lots}, whenever in the hold it was opened. */
+    static long computeMaxLoss(Market market, int lots) {
+        long entryDrift = (lots > 0 ? MarketRecord.MAX_FILL_DRIFT : MarketRecord.MIN_FILL_DRIFT).get(market.record);
+        return Math.max(
+                0, -Arithmetic.scalePpbUp(lots * market.unit, MarketRecord.DRIFT.get(market.record) - entryDrift));
+    }
+
+    private static long computeDriftValue(Market market, int lots) {
         return Arithmetic.scalePpbUp(lots * market.unit, MarketRecord.DRIFT.get(market.record));
     }
 }

@@ -177,7 +177,7 @@ public final class InsuranceFund {
     private long computeWeight(long account, Market market, boolean isByLoss) {
         int lots = PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), market.id));
         return isByLoss
-                ? Math.max(0, -GainHold.computeDriftValue(market, lots))
+                ? GainHold.computeMaxLoss(market, lots)
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());
     }
 

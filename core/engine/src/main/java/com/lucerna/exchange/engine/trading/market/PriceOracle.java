@@ -170,7 +170,7 @@ public final class PriceOracle {
             funding.samplePremium(market, indexTicks);
         }
         int markTicks = market.getMarkTicks();
-        if (!isMarkFrozen(market)) {
+        if (!isMarkFrozen(market) || OutagePrices.defersFreeze(state, market)) {
             markTicks = computeMarkTicks(market);
             OutagePrices.recordMarkSources(state, market);
         }

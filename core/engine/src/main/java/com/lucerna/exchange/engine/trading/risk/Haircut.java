@@ -68,16 +68,16 @@ final class Haircut {
         }
     }
 
-    /** When no gain is left, the rest of the fund pays, and then the fee account. Returns whether either paid anything. */
+    /**
+     * When no gain is left, the fee account pays, and then the rest of the fund. In the other order a winner could empty the
+     * fund by spending its gain on fees. Returns whether either paid anything.
+     */
     boolean collectFromExchange() {
-        if (ledger.getInsuranceFund().drawBeyondCap()) {
-            return true;
-        }
         long amount = Math.min(getShortfall(), ledger.publishFeeCash());
         if (amount > 0) {
             ledger.chargeHaircut(state.accounts.getAccount(Limits.FEE_ACCOUNT_ID), amount);
         }
-        return amount > 0;
+        return amount > 0 || ledger.getInsuranceFund().drawBeyondCap();
     }
 
     private long computePayableGain(long account) {
