@@ -20,7 +20,7 @@ public final class Limits {
     public static final int MAX_MARKET_ID = 2_048;
     /** Also the highest key id. */
     public static final int MAX_ACCOUNT_ID = (1 << 26) - 1;
-    /** The most accounts that can ever have withdrawn. A checkpoint's submission lists them all. */
+    /** The most accounts that a checkpoint's submission can list. The registry takes no money of further accounts. */
     public static final int MAX_WITHDRAWING_ACCOUNTS = 1 << 22;
 
     public static final int INSURANCE_ACCOUNT_ID = 0;
