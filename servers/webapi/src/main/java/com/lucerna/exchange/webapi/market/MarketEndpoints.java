@@ -6,6 +6,9 @@ import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.session.SharedRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochClock;
@@ -14,11 +17,17 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads public market data. */
 public final class MarketEndpoints {
+    /** A list of book tickers takes a quarter of the reads that the public session may have pending, and half of their rate. */
+    private static final int DEPTH_READS_PER_GROUP = 256;
+
+    private static final int DEPTH_READS_PER_MS = 5;
+
     private final PublicData data;
     private final MarketCatalog catalog;
     private final ExchangeInfo info;
     private final EpochClock clock;
     private final SharedRead<JsonNode> bookTickersRead = new SharedRead<>(this::readBookTickers);
+    private CompletableFuture<?> groupInterval = CompletableFuture.allOf();
 
     public MarketEndpoints(PublicData data, ExchangeInfo info, EpochClock clock) {
         this.data = data;
@@ -63,13 +72,25 @@ public final class MarketEndpoints {
     }
 
     private CompletableFuture<JsonNode> readBookTickers() {
-        return catalog.readMarkets()
-                .thenCompose(markets -> Futures.collectAll(markets.stream()
-                        .map(market -> data.getSession()
-                                .readDepth(market.getId(), 1)
-                                .thenApply(depth -> formatBookTicker(market, depth)))
-                        .toList()))
-                .thenApply(tickers -> Json.createArray(tickers.stream()));
+        return catalog.readMarkets().thenCompose(markets -> {
+            List<JsonNode> tickers = new ArrayList<>();
+            CompletableFuture<?> reads = CompletableFuture.allOf();
+            for (List<Market> group : markets.stream().gather(Gatherers.windowFixed(DEPTH_READS_PER_GROUP)).toList()) {
+                reads = reads.thenCompose(_ -> groupInterval).thenCompose(_ -> readTickerGroup(group)).thenAccept(tickers::addAll);
+            }
+            return reads.thenApply(_ -> Json.createArray(tickers.stream()));
+        });
+    }
+
+    private CompletableFuture<List<JsonNode>> readTickerGroup(List<Market> markets) {
+        if (markets.size() >= DEPTH_READS_PER_MS) {
+            var interval = new CompletableFuture<Boolean>();
+            data.getSession().scheduleTask(markets.size() / DEPTH_READS_PER_MS, () -> interval.complete(true));
+            groupInterval = interval;
+        }
+        return Futures.collectAll(markets.stream()
+                .map(market -> data.getSession().readDepth(market.getId(), 1).thenApply(depth -> formatBookTicker(market, depth)))
+                .toList());
     }
 
     private JsonNode formatBookTicker(Market market, Depth depth) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.stream.Collectors;
@@ -82,6 +84,17 @@ class ClientCompatibilityTest {
         assertThat(sendCall("GET", "v1/openAlgoOrders", "").status())
                 .as("a second long list")
                 .isEqualTo(200);
+    }
+
+    /** A gateway refuses a connection's reads beyond 1,024 pending ones, and all public calls share one connection. */
+    @Test
+    void listsTheBestPricesOfTheMostMarketsWithinTheLimitOfPendingReads() throws IOException {
+        fixture.shard.marketCount = Limits.MAX_MARKET_ID;
+        fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);
+
+        assertThat(sendCall("GET", "v1/ticker/bookTicker", "").body().findValuesAsString("bidPrice"))
+                .isEqualTo(IntStream.rangeClosed(1, Limits.MAX_MARKET_ID).mapToObj(Integer::toString).toList());
+        assertThat(fixture.shard.maxDelayedCount).hasValueLessThan(512);
     }
 
     @Test

@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -82,6 +83,12 @@ final class ScriptedShard implements LinkListener {
 
     volatile boolean hasReadScope = true;
     volatile boolean isReadRateLimited;
+    volatile int marketCount = 2;
+
+    /** The most frames that were delayed at one time. */
+    final AtomicInteger maxDelayedCount = new AtomicInteger();
+
+    private int delayedCount;
 
     private final Map<FeedKind, Link> linksByFeed = new HashMap<>();
     private final MessageWriter writer = new MessageWriter();
@@ -181,7 +188,11 @@ final class ScriptedShard implements LinkListener {
         var frame = new UnsafeBuffer(new byte[length]);
         frame.putBytes(0, buffer, offset, length);
         if (delayedTemplates.contains((short) Messages.getTemplateId(frame, 0))) {
-            thread.schedule(() -> handleFrame(link, frame), DELAY_MS, TimeUnit.MILLISECONDS);
+            maxDelayedCount.accumulateAndGet(++delayedCount, Math::max);
+            thread.schedule(() -> {
+                delayedCount--;
+                handleFrame(link, frame);
+            }, DELAY_MS, TimeUnit.MILLISECONDS);
         } else {
             handleFrame(link, frame);
         }
@@ -315,8 +326,8 @@ final class ScriptedShard implements LinkListener {
 
     private MarketsReplyEncoder encodeMarkets() {
         MarketsReplyEncoder reply = replyWriter.begin(new MarketsReplyEncoder());
-        MarketsReplyEncoder.MarketsEncoder markets = reply.marketsCount(2);
-        for (int marketId = 1; marketId <= 2; marketId++) {
+        MarketsReplyEncoder.MarketsEncoder markets = reply.marketsCount(marketCount);
+        for (int marketId = 1; marketId <= marketCount; marketId++) {
             markets.next()
                     .marketId(marketId)
                     .mode(MarketMode.OPEN)
@@ -328,8 +339,8 @@ final class ScriptedShard implements LinkListener {
                     .maxPositionLots(1_000)
                     .sequence(sequence);
         }
-        MarketsReplyEncoder.TiersEncoder tiers = reply.tiersCount(2);
-        for (int marketId = 1; marketId <= 2; marketId++) {
+        MarketsReplyEncoder.TiersEncoder tiers = reply.tiersCount(marketCount);
+        for (int marketId = 1; marketId <= marketCount; marketId++) {
             tiers.next().marketId(marketId).minNotional(0).initialMarginPpm(100_000);
         }
         return reply;
