@@ -20,7 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The leader refuses growth before the state fills its memory. The limit here is 1 MiB, and an account occupies 1,156 bytes. */
+/** The leader refuses growth before the state fills its memory. The limit here is 1 MiB, and an account at every ninth id occupies 1,152 bytes. */
 class StateMemoryTest {
     @AutoClose
     private final LeaderFixture fixture = new LeaderFixture(new OperatorSettings(
@@ -93,7 +93,7 @@ class StateMemoryTest {
         for (int index = 0; index < count; index++) {
             inputs.end(inputs.begin(new DepositInputEncoder())
                     .depositNumber(++accountCount)
-                    .accountId(accountCount + 1)
+                    .accountId(9 * accountCount)
                     .amount(1));
         }
         fixture.sequencer.offerInputs(fixture.term, inputs.getBuffer(), 0, inputs.getLength());
