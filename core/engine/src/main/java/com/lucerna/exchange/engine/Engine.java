@@ -98,6 +98,9 @@ public interface Engine extends AutoCloseable {
     /** Returns the highest id that an order has had, or 0 before the first. */
     long getLastOrderId();
 
+    /** Returns the first account from {@code minAccountId} on, or -1. */
+    int findAccountId(int minAccountId);
+
     /** Returns the first account from {@code minAccountId} on with orders that a mass cancel has yet to remove, or -1. */
     int findAccountWithVoidedOrders(int minAccountId);
 

@@ -109,6 +109,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public int findAccountId(int minAccountId) {
+        return delegate.findAccountId(minAccountId);
+    }
+
+    @Override
     public int findAccountWithVoidedOrders(int minAccountId) {
         return delegate.findAccountWithVoidedOrders(minAccountId);
     }

@@ -151,6 +151,11 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public int findAccountId(int minAccountId) {
+        return state.accounts.ids.findIdFrom(minAccountId);
+    }
+
+    @Override
     public int findAccountWithVoidedOrders(int minAccountId) {
         return state.openOrders.findAccountWithVoidedOrders(minAccountId);
     }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class AccountReader {
     private static final DirectBuffer ACCOUNT_QUERY = RowMessages.encodeMessage(new AccountQueryEncoder(), _ -> {});
     private static final DirectBuffer MARKETS_QUERY = RowMessages.encodeMessage(new MarketsQueryEncoder(), _ -> {});
-    private static final DirectBuffer EXCHANGE_QUERY = RowMessages.encodeMessage(new ExchangeQueryEncoder(), _ -> {});
 
     private final Engine engine;
     private final UnsafeBuffer reply = new UnsafeBuffer(new byte[Engine.MAX_REPLY_LENGTH]);
@@ -77,8 +76,8 @@ final class AccountReader {
         return engine.getLastOrderId();
     }
 
-    int getMaxAccountId() {
-        engine.query(0, EXCHANGE_QUERY, 0, EXCHANGE_QUERY.capacity(), reply, 0);
-        return Messages.wrapDecoder(new ExchangeReplyDecoder(), reply, 0).maxAccountId();
+    /** Returns the first account from {@code minAccountId} on, or -1. */
+    int findAccountId(int minAccountId) {
+        return engine.findAccountId(minAccountId);
     }
 }

@@ -97,7 +97,7 @@ final class HistoryWriter {
         // One ordinal for all accounts keeps the later ones independent of where this archive's gap starts.
         long ordinal = takeOrdinal();
         try (IndexView view = store.openView()) {
-            for (int accountId = accounts.getMaxAccountId(); accountId >= 0; accountId--) {
+            for (int accountId = 0; accountId >= 0; accountId = accounts.findAccountId(accountId + 1)) {
                 AccountReplyDecoder account = accounts.findAccount(accountId);
                 if (account != null && (accountId < systemCash.length || hasMissingEvents(view, account))) {
                     rows.add(new Row(new RowKey(Table.GAPS, accountId, 0, timeMs, position), startTimeMs));
