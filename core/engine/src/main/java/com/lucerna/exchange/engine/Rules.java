@@ -30,6 +30,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V5 ? IdLimits.FROM_V5 : IdLimits.BEFORE_V5;
     }
 
+    /** Positions and dead-man switches have a limit. Earlier rules have too few keys and markets to need one. */
+    public boolean limitsPositionRecords() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean limitsAdminSequenceGap() {
         return version >= RulesVersion.V3;
     }

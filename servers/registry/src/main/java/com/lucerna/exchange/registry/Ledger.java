@@ -109,7 +109,9 @@ final class Ledger {
         Optional<DepositReceipt.Funding> earlier = fundings.findExecution(request.requestId(), requestDigest);
         if (earlier.isEmpty()) {
             applyGrants(request.grants());
-            checkFundedAccounts(request.grants().stream().filter(grant -> grant.depositAmount() > 0).mapToInt(Grant::accountId));
+            checkFundedAccounts(request.grants().stream()
+                    .filter(grant -> grant.depositAmount() > 0)
+                    .mapToInt(Grant::accountId));
             fundings.putFunding(new DepositReceipt.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
             return new FundingReceipt(getLastDepositNumber());
         }
@@ -161,10 +163,12 @@ final class Ledger {
             return;
         }
         accountIds.forEach(accountId -> {
-            if (tables.queryLong("SELECT ordinal FROM funded_accounts WHERE account_id = ?", accountId) > MAX_FUNDED_ACCOUNTS) {
+            if (tables.queryLong("SELECT ordinal FROM funded_accounts WHERE account_id = ?", accountId)
+                    > MAX_FUNDED_ACCOUNTS) {
                 throw new RegistryRefusalException(
                         RefusalCode.SUPPLY_LIMIT,
-                        "the first deposit of accountId=" + accountId + " exceeds maxFundedAccounts=" + MAX_FUNDED_ACCOUNTS);
+                        "the first deposit of accountId=" + accountId + " exceeds maxFundedAccounts="
+                                + MAX_FUNDED_ACCOUNTS);
             }
         });
     }

@@ -16,6 +16,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.registry.journal.JournaledTables;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
@@ -34,10 +37,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import com.lucerna.exchange.registry.journal.JournaledTables;
-import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
-
 
 class LedgerTest {
     private final SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS);
@@ -95,7 +94,8 @@ class LedgerTest {
 
     @Test
     void refusesTheFirstDepositOfAnAccountThatNoCheckpointCouldPay() {
-        var journal = new MirroredJournal(new MemoryJournal(GENESIS.exchangeId()), new MemoryJournal(GENESIS.exchangeId()));
+        var journal =
+                new MirroredJournal(new MemoryJournal(GENESIS.exchangeId()), new MemoryJournal(GENESIS.exchangeId()));
         try (var tables = new JournaledTables(journal, GENESIS.exchangeId(), SqliteRegistry.readSchema());
                 var restarted = new SqliteRegistry(journal, GENESIS)) {
             tables.catchUp();
@@ -108,15 +108,20 @@ class LedgerTest {
             });
             restarted.catchUp();
 
-            assertRefused(RefusalCode.SUPPLY_LIMIT, () -> restarted.fundAccounts(
-                    FundingRequest.createFaucetRequest(1, List.of(new Grant(102, 0, 1), new Grant(103, 0, 1)))));
+            assertRefused(
+                    RefusalCode.SUPPLY_LIMIT,
+                    () -> restarted.fundAccounts(FundingRequest.createFaucetRequest(
+                            1, List.of(new Grant(102, 0, 1), new Grant(103, 0, 1)))));
             restarted.fundAccounts(FundingRequest.createFaucetRequest(
                     1, List.of(new Grant(103, 0, 1), new Grant(103, 0, 1), new Grant(ACCOUNT_ID, 5, 0))));
             assertRefused(RefusalCode.SUPPLY_LIMIT, () -> restarted.depositFunds(walletKey.createDepositRequest(1, 5)));
-            restarted.fundAccounts(FundingRequest.createFaucetRequest(2, List.of(new Grant(0, 0, 1), new Grant(101, 0, 1))));
+            restarted.fundAccounts(
+                    FundingRequest.createFaucetRequest(2, List.of(new Grant(0, 0, 1), new Grant(101, 0, 1))));
 
             assertThat(restarted.getWallet(ACCOUNT_ID).balance()).isEqualTo(5);
-            assertThat(restarted.getDeposits(0, 10)).extracting(Deposit::accountId).containsExactly(101, 103, 103, 0, 101);
+            assertThat(restarted.getDeposits(0, 10))
+                    .extracting(Deposit::accountId)
+                    .containsExactly(101, 103, 103, 0, 101);
         }
     }
 

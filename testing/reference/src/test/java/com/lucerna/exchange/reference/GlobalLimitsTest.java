@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.StoredResults;
 import com.lucerna.exchange.protocol.Limits;
@@ -88,6 +89,32 @@ final class GlobalLimitsTest {
                 .isEqualTo(ResultCode.LIMIT_EXCEEDED);
         assertThat(driver.queryAccount(ACCOUNT_ID + 1).cash()).isEqualTo(100);
         assertThat(sendCommand(Commands.encodeWithdraw(1))).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void refusesNewPositionsAndSwitchesAtTheirLimitAfterARestore() throws ReflectiveOperationException {
+        driver.createTraders(List.of(ACCOUNT_ID, ACCOUNT_ID + 1), 1L << 40);
+        driver.administerExchange(new MarketParameters(1).encodeCommand(), new MarketParameters(2).encodeCommand());
+        sendCommand(Commands.encodePriceReport(Map.of(1, 100L, 2, 100L)));
+        sendCommand(encodeBid(100));
+        driver.sendCommand(ACCOUNT_ID + 1, new OrderRequest(1, Side.SELL, 1, 100).encodeCommand());
+        sendCommand(Commands.encodeDeadManSwitch(0, 60_000));
+        executor.restoreFromSnapshot();
+        // This replaces 8 GiB of positions, and leaves room for one beside the two positions and the switch.
+        Field countField = AccountState.class.getDeclaredField("nonzeroPositionCount");
+        countField.setAccessible(true);
+        countField.setInt(getState().accounts, countField.getInt(getState().accounts) + (1 << 26) - 4);
+        EncodedMessage openingOrder = new OrderRequest(2, Side.BUY, 1, 100).encodeCommand();
+
+        assertThat(sendCommand(Commands.encodeDeadManSwitch(1, 60_000))).isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(Commands.encodeDeadManSwitch(2, 60_000))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(sendCommand(openingOrder)).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(sendCommand(Commands.encodeDeadManSwitch(1, 60_000)))
+                .as("a renewal")
+                .isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(encodeBid(100))).as("an order of a position").isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(Commands.encodeDeadManSwitch(1, 0))).isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(openingOrder)).isEqualTo(ResultCode.OK);
     }
 
     @Test

@@ -45,6 +45,18 @@ final class MemoryPressureScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void newDeadManSwitchOfOneMarketNeedsAnOpenOrder() {
+        EncodedMessage marketSwitch = Commands.encodeDeadManSwitch(1, 60_000);
+
+        assertThat(sendUnderPressure(A, List.of(marketSwitch))).containsExactly(ResultCode.OK);
+        assertThat(sendUnderPressure(B, List.of(marketSwitch, Commands.encodeDeadManSwitch(0, 60_000))))
+                .containsExactly(ResultCode.LIMIT_EXCEEDED, ResultCode.OK);
+        assertThat(driver.sendCommand(B, marketSwitch).code()).isEqualTo(ResultCode.OK);
+        assertThat(sendUnderPressure(B, List.of(marketSwitch, Commands.encodeDeadManSwitch(1, 0))))
+                .containsExactly(ResultCode.OK, ResultCode.OK);
+    }
+
+    @Test
     void accountWithManyOrdersStillTradesReducesAndWithdraws() {
         OrderRequest immediate = createOrder(Side.BUY, 1, 100);
         immediate.timeInForce = TimeInForce.IOC;

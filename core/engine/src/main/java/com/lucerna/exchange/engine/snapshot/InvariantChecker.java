@@ -29,6 +29,7 @@ public final class InvariantChecker {
     private final StateAuditor auditor = new StateAuditor();
     private final int[] positionIndexes = AccountState.createPositionList();
     private long positionRecordCount;
+    private long nonzeroPositionCount;
     private long openOrderCount;
     private long restingOrderCount;
 
@@ -54,6 +55,7 @@ public final class InvariantChecker {
             checkMarginBounds(accountId);
         }
         checkEqual("positionRecordCount", 0, accounts.positions.getRecordCount(), positionRecordCount);
+        checkEqual("nonzeroPositionCount", 0, accounts.getNonzeroPositionCount(), nonzeroPositionCount);
         checkEqual("openOrderCount", 0, state.markets.countOpenOrders(), openOrderCount);
         checkEqual("restingOrderCount", 0, state.markets.countRestingOrders(), restingOrderCount);
         StateAudit audit = auditor.createAudit();
@@ -130,6 +132,7 @@ public final class InvariantChecker {
         }
         recordCount += PositionDirectories.findPositionIndex(account, 0) == NO_INDEX ? 0 : 1;
         positionRecordCount += recordCount;
+        nonzeroPositionCount += nonzeroCount;
         checkEqual("accountRecordCount", accountId, AccountRecord.POSITION_RECORD_COUNT.get(account), recordCount);
         boolean isIdle = AccountRecord.IS_IDLE.get(account) != 0;
         checkTrue("isActiveUnlessIdle", accountId, accounts.activeIds.containsId(accountId) != isIdle);

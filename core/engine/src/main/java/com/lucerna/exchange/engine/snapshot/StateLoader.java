@@ -159,9 +159,9 @@ public final class StateLoader implements AutoCloseable {
             }
         }
         if (market != null && PositionRecord.LOTS.get(position) != 0) {
-            AccountState.setHasPosition(state.accounts.getAccount(accountId), marketId, true);
+            state.accounts.setHasPosition(state.accounts.getAccount(accountId), marketId, true);
             if (PositionRecord.RANKING_NUMBER.get(position) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
-                market.enqueuePosition(position, state.accounts.positions.getIndex(position));
+                market.enqueuePosition(position);
             }
         }
     }

@@ -33,6 +33,7 @@ public final class AccountState {
     private final long positionsAddress;
     private int accountCount;
     private int withdrawingCount;
+    private int nonzeroPositionCount;
     /** The pages of the table that hold an account. */
     private long pageCount;
 
@@ -235,8 +236,13 @@ public final class AccountState {
     }
 
     /** Records that the position in a market became nonzero, or zero. */
-    public static void setHasPosition(long account, int marketId, boolean hasPosition) {
+    public void setHasPosition(long account, int marketId, boolean hasPosition) {
         PositionDirectories.setNonzero(account, marketId, hasPosition);
+        nonzeroPositionCount += hasPosition ? 1 : -1;
+    }
+
+    public int getNonzeroPositionCount() {
+        return nonzeroPositionCount;
     }
 
     /** Prepares a return to rules version 4, which scans every account and has no insurance claims. */

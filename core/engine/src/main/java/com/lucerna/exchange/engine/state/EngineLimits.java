@@ -60,7 +60,13 @@ public final class EngineLimits {
     public static final int MAX_TIERS = 8;
     public static final int MAX_PRICE_SOURCES = 16;
 
-    /** The capacity of the table of position records. */
+    /** At this count of nonzero positions and armed dead-man switches, commands that could add one are refused. */
+    static final int MAX_POSITIONS_AND_SWITCHES = 1 << 26;
+
+    /**
+     * The capacity of the table of position records. A record in use has an open order, a position or a switch, so at most
+     * 5/8 are in use. {@link PositionSweeper} keeps the unused ones within the rest.
+     */
     static final int MAX_POSITIONS = 1 << 29;
 
     private EngineLimits() {}

@@ -54,7 +54,7 @@ public final class ExchangeState {
         rules = new Rules(rulesVersion);
         markets = new Markets(store, knownOrders.table, treeNodes, shardCount);
         openOrders = new OpenOrders(store, knownOrders, lastOrderEvents, accounts, markets, treeNodes, global);
-        positionSweeper = new PositionSweeper(accounts, markets);
+        positionSweeper = new PositionSweeper(accounts);
     }
 
     /** Returns the version of the rules in force. It selects the state format and the schema version. */
@@ -161,6 +161,12 @@ public final class ExchangeState {
     /** See {@link RuleClocks#getSteadyMs}. */
     public long getSteadyMs() {
         return RuleClocks.getSteadyMs(global);
+    }
+
+    /** It counts replicated state only, since the number of position records depends on sweeps and restores. */
+    public boolean isAtPositionLimit() {
+        return accounts.getNonzeroPositionCount() + timers.getDeadManCount() >= EngineLimits.MAX_POSITIONS_AND_SWITCHES
+                && rules.limitsPositionRecords();
     }
 
     public void requestRiskScan() {

@@ -121,16 +121,10 @@ public final class Market {
     }
 
     /** Adds a nonzero position to the deleveraging queue of its side, under its stored score. */
-    public void enqueuePosition(long position, int positionIndex) {
+    public void enqueuePosition(long position) {
+        int accountId = PositionRecord.ACCOUNT_ID.get(position);
         getDeleveragingQueue(Sides.getPositionSide(PositionRecord.LOTS.get(position)))
-                .addEntry(
-                        -PositionRecord.RANKING_SCORE.get(position),
-                        PositionRecord.ACCOUNT_ID.get(position),
-                        positionIndex);
-    }
-
-    boolean hasQueuedPositions() {
-        return !longQueue.isEmpty() || !shortQueue.isEmpty();
+                .addEntry(-PositionRecord.RANKING_SCORE.get(position), accountId, accountId);
     }
 
     public int getMarkTicks() {

@@ -94,7 +94,7 @@ public final class PositionRecord {
     }
 
     /** Voided orders count. */
-    static boolean hasOpenOrders(long position) {
+    public static boolean hasOpenOrders(long position) {
         return (ORDERS.head().get(getSideBlock(position, Sides.BUY))
                         | ORDERS.head().get(getSideBlock(position, Sides.SELL)))
                 != 0;

@@ -15,14 +15,12 @@ public final class PositionSweeper {
     private static final int INPUT_BYTES_PER_RECORD = 2;
 
     private final AccountState accounts;
-    private final Markets markets;
     private int thresholdCount = MIN_RECORD_COUNT;
     /** The next index to visit, downward, or {@code NO_INDEX} between passes. */
     private int cursor = NO_INDEX;
 
-    PositionSweeper(AccountState accounts, Markets markets) {
+    PositionSweeper(AccountState accounts) {
         this.accounts = accounts;
-        this.markets = markets;
     }
 
     /** Must end each batch. */
@@ -53,12 +51,9 @@ public final class PositionSweeper {
     }
 
     private boolean isUnused(long position) {
-        int marketId = PositionRecord.MARKET_ID.get(position);
         // Account 0 has no positions, so that id marks a free record.
         return PositionRecord.ACCOUNT_ID.get(position) != 0
                 && !PositionRecord.hasOpenOrders(position)
-                && !PositionRecord.hasEncodedState(position)
-                // A deleveraging queue keeps the index of a position that has closed.
-                && (marketId == 0 || !markets.getMarket(marketId).hasQueuedPositions());
+                && !PositionRecord.hasEncodedState(position);
     }
 }

@@ -13,6 +13,7 @@ public final class Timers {
     private final Table positions;
     private final Table sessions;
     private final SortedIndex ownerByDeadline;
+    private int deadManCount;
 
     Timers(Table positions, Table sessions, Table treeNodes) {
         this.positions = positions;
@@ -42,12 +43,18 @@ public final class Timers {
         long key = PositionRecord.getSortKey(position);
         if (PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) != 0) {
             ownerByDeadline.removeEntry(PositionRecord.DEAD_MAN_DEADLINE_MS.get(position), key);
+            deadManCount--;
         }
         positions.prepareWrite(position);
         PositionRecord.DEAD_MAN_DEADLINE_MS.set(position, deadlineMs);
         if (deadlineMs != 0) {
             ownerByDeadline.addEntry(deadlineMs, key, positions.getIndex(position));
+            deadManCount++;
         }
+    }
+
+    int getDeadManCount() {
+        return deadManCount;
     }
 
     /** Arms the timer of a session that has none armed. */

@@ -5,8 +5,6 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
-import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
-import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import java.math.BigDecimal;

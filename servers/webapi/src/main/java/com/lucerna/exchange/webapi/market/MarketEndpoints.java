@@ -8,9 +8,9 @@ import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.session.SharedRead;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Gatherers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -75,8 +75,12 @@ public final class MarketEndpoints {
         return catalog.readMarkets().thenCompose(markets -> {
             List<JsonNode> tickers = new ArrayList<>();
             CompletableFuture<?> reads = CompletableFuture.allOf();
-            for (List<Market> group : markets.stream().gather(Gatherers.windowFixed(DEPTH_READS_PER_GROUP)).toList()) {
-                reads = reads.thenCompose(_ -> groupInterval).thenCompose(_ -> readTickerGroup(group)).thenAccept(tickers::addAll);
+            for (List<Market> group : markets.stream()
+                    .gather(Gatherers.windowFixed(DEPTH_READS_PER_GROUP))
+                    .toList()) {
+                reads = reads.thenCompose(_ -> groupInterval)
+                        .thenCompose(_ -> readTickerGroup(group))
+                        .thenAccept(tickers::addAll);
             }
             return reads.thenApply(_ -> Json.createArray(tickers.stream()));
         });
@@ -89,7 +93,9 @@ public final class MarketEndpoints {
             groupInterval = interval;
         }
         return Futures.collectAll(markets.stream()
-                .map(market -> data.getSession().readDepth(market.getId(), 1).thenApply(depth -> formatBookTicker(market, depth)))
+                .map(market -> data.getSession()
+                        .readDepth(market.getId(), 1)
+                        .thenApply(depth -> formatBookTicker(market, depth)))
                 .toList());
     }
 

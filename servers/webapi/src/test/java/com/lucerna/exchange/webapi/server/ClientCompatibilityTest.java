@@ -4,9 +4,9 @@ import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.stream.Collectors;
@@ -93,7 +93,9 @@ class ClientCompatibilityTest {
         fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);
 
         assertThat(sendCall("GET", "v1/ticker/bookTicker", "").body().findValuesAsString("bidPrice"))
-                .isEqualTo(IntStream.rangeClosed(1, Limits.MAX_MARKET_ID).mapToObj(Integer::toString).toList());
+                .isEqualTo(IntStream.rangeClosed(1, Limits.MAX_MARKET_ID)
+                        .mapToObj(Integer::toString)
+                        .toList());
         assertThat(fixture.shard.maxDelayedCount).hasValueLessThan(512);
     }
 

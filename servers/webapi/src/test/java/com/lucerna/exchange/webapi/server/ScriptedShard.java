@@ -189,10 +189,13 @@ final class ScriptedShard implements LinkListener {
         frame.putBytes(0, buffer, offset, length);
         if (delayedTemplates.contains((short) Messages.getTemplateId(frame, 0))) {
             maxDelayedCount.accumulateAndGet(++delayedCount, Math::max);
-            thread.schedule(() -> {
-                delayedCount--;
-                handleFrame(link, frame);
-            }, DELAY_MS, TimeUnit.MILLISECONDS);
+            thread.schedule(
+                    () -> {
+                        delayedCount--;
+                        handleFrame(link, frame);
+                    },
+                    DELAY_MS,
+                    TimeUnit.MILLISECONDS);
         } else {
             handleFrame(link, frame);
         }

@@ -59,6 +59,7 @@ final class ExchangeState {
     long disconnectGraceMs = 750;
     long epochAnchorTimeMs;
     long epochLengthMs;
+    int nonzeroPositionCount;
     long fillCount;
     long liquidationCount;
     long bankruptcyCount;
@@ -90,6 +91,13 @@ final class ExchangeState {
             account.isIdle = hasRules(RulesVersion.V5);
             return account;
         });
+    }
+
+    boolean hasRoomForPosition() {
+        long switchCount = timerDeadlinesMs.keySet().stream()
+                .filter(timerId -> !timerId.isDisconnect())
+                .count();
+        return !hasRules(RulesVersion.V5) || nonzeroPositionCount + switchCount < 1 << 26;
     }
 
     int getMaxId() {

@@ -96,6 +96,7 @@ final class Ledger {
         if (Long.signum(position.lots) != Long.signum(previousLots)) {
             fill.market().getDeleverageQueue(previousSide).remove(account.id);
         }
+        state.nonzeroPositionCount += (position.lots == 0 ? 0 : 1) - (previousLots == 0 ? 0 : 1);
         state.solvency.recordFill(fill);
         account.addCash(realizedPnl - fill.fee());
         (fill.kind() == FillKind.LIQUIDATION ? state.fund : state.feeAccount).addCash(fill.fee());

@@ -160,6 +160,7 @@ final class OrderEntry {
         require(!registry.isFull(), ResultCode.LIMIT_EXCEEDED);
         require(!order.isFromWebApi || registry.hasRoomForWebOrder(account), ResultCode.LIMIT_EXCEEDED);
         require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
+        require(state.hasRoomForPosition() || account.getPosition(order.market).lots != 0, ResultCode.LIMIT_EXCEEDED);
     }
 
     private void checkUntriggered(Order order) {

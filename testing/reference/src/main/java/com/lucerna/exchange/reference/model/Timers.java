@@ -27,6 +27,14 @@ final class Timers {
         state.selectMarkets(command.marketId());
         require(Arithmetic.isInRange(command.timeoutMs(), 0, MAX_TIMEOUT_MS), ResultCode.INVALID_EXPIRY);
         var timerId = new ExchangeState.TimerId(false, account.id, command.marketId());
+        if (command.timeoutMs() > 0 && !state.timerDeadlinesMs.containsKey(timerId)) {
+            require(state.hasRoomForPosition(), ResultCode.LIMIT_EXCEEDED);
+            if (state.hasMemoryPressure && state.hasRules(RulesVersion.V5) && command.marketId() != 0) {
+                require(
+                        account.openOrders.values().stream().anyMatch(order -> order.market.id == command.marketId()),
+                        ResultCode.LIMIT_EXCEEDED);
+            }
+        }
         state.timerDeadlinesMs.remove(timerId);
         state.unconfirmedStep.recordArming(timerId);
         if (command.timeoutMs() > 0) {

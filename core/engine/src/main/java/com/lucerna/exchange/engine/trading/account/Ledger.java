@@ -219,7 +219,7 @@ public final class Ledger {
         boolean isOpen = PositionRecord.LOTS.get(position) != 0;
         PositionRecord.FUNDING_INDEX.set(position, isOpen ? MarketRecord.FUNDING_INDEX.get(market.record) : 0);
         if (oldLots == 0 || !isOpen) {
-            AccountState.setHasPosition(account, market.id, isOpen);
+            accounts.setHasPosition(account, market.id, isOpen);
         }
     }
 }

@@ -44,10 +44,22 @@ public final class MassCancels {
         }
         long deadlineMs = command.timeoutMs() == 0 ? 0 : state.getSteadyMs() + command.timeoutMs();
         long position = state.accounts.claimPosition(accountId, command.marketId());
+        if (deadlineMs != 0 && PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) == 0 && !hasRoomForSwitch(position)) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
         state.timers.setDeadManDeadline(position, deadlineMs);
         state.unconfirmedStep.recordArming(position);
         result.setValue(deadlineMs == 0 ? 0 : RuleClocks.getLatestMs(state.global) + command.timeoutMs());
         return ResultCode.OK;
+    }
+
+    /** The gateways admit switches at any size of the state, so under memory pressure one market's switch must protect an order. */
+    private boolean hasRoomForSwitch(long position) {
+        boolean exceedsMemory = state.hasMemoryPressure
+                && state.getRules().limitsPositionRecords()
+                && PositionRecord.MARKET_ID.get(position) != 0
+                && !PositionRecord.hasOpenOrders(position);
+        return !exceedsMemory && !state.isAtPositionLimit();
     }
 
     /** A timer that is left for a later batch would let its orders trade past its deadline. */

@@ -362,6 +362,9 @@ public final class OrderCommands {
 
     private ResultCode admitOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
         long position = accounts.claimPosition(accountId, market.id);
+        if (state.isAtPositionLimit() && PositionRecord.LOTS.get(position) == 0) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
         int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
         request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
         if (triggerKind != 0) {

@@ -212,7 +212,7 @@ public final class Liquidator {
         BinomialHeap queue = market.getDeleveragingQueue(orderSide);
         int stepCount = 0;
         for (long counterparty;
-                needsStep(stepCount) && (counterparty = findCounterparty(queue)) != NO_RECORD;
+                needsStep(stepCount) && (counterparty = findCounterparty(queue, market)) != NO_RECORD;
                 stepCount++) {
             trade.setTerms(
                     market,
@@ -234,9 +234,9 @@ public final class Liquidator {
     }
 
     /** Returns the queue's first position that is still ranked, or no record. */
-    private long findCounterparty(BinomialHeap queue) {
+    private long findCounterparty(BinomialHeap queue, Market market) {
         for (; !queue.isEmpty(); queue.removeFirstEntry()) {
-            long candidate = accounts.positions.getRecord(queue.findFirstValue());
+            long candidate = accounts.getPosition(queue.findFirstValue(), market.id);
             if (PositionRecord.RANKING_NUMBER.get(candidate) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
                 return candidate;
             }
