@@ -27,7 +27,7 @@ A declaration, its end, and the first report of an archive that the leader has n
 | --- | --- |
 | A new entry kind | Rejected by reading. A released archive throws when it resumes at an entry of an unknown kind, and it follows the new cluster until its own restart |
 | Pruning only by logged progress | Rejected by reading. If one follower is down and the other is full, no entry commits until that one prunes. A retired cluster logs nothing, and neither do rules 2 to 4. So status messages still carry the watermark |
-| No file under rules 2 to 4 | Rejected. An operator without `archive-N.toml` would prune after a restart of all. `legacy/WatermarkFile` keeps the released format |
+| No file under rules 2 to 4 | Rejected. An operator without `archive-N.toml` would prune after a restart of all. `WatermarkFile` keeps the released format |
 | A recorded timeline id and fork position | Not built. `declare-lost` and an unwitnessed rollback fork the history without any command that knows the position, and earlier restores recorded none. The search stays |
 | Waiting without a timeout for an entry that an unreachable operator keeps | Built (commit 6298af6d) and removed. With the old cluster stopped, the archive answered no read and copied no new entry, so those had no backup. Now the timeout only changes the order of the copy: the watermark stays before the hole. The cost is a rebuild of the index |
 | Not logging at all | The file and the status messages would be as safe, in about 100 fewer lines. But the slots would not survive a restart, and the file could never be removed |
@@ -54,4 +54,20 @@ A declaration, its end, and the first report of an archive that the leader has n
 ## Tests
 
 `LogCopierTest`, `HistoryIndexTest.coversAHoleThatIsFilledLater`, `ArchiveHoleTest` on real processes, `UpgradeChecksTest`, `DoctorTest`, `ArchivePinTest` and `ArchivePinModelTest`.
-The model now accepts an entry as stored if any archive that starts early enough has it.
+
+## An independent test
+
+A model that wrote none of the above tried it on real processes. Its findings are model-labelled, and the fixes are its own.
+
+| Finding | Fix |
+| --- | --- |
+| After a rollback, a lagging archive filled its hole with the abandoned entries of a disconnected one. That one later joined its own with the present history. Neither could index its log, and both refused every read | A fill first compares the entries on both sides of the hole. The later log time wins, and an archive drops its own back to the last registered checkpoint. An operator whose log time is too early for its position is not asked. A restore needs none of this, since it changes the history id |
+| A new archive copied the log of one that starts after the first entry, and counted, but had no snapshot to execute it from. Without the first archive, the history had 0 of 200 trades, and named the gap. Every exchange with a retention gets there | `SnapshotFiller` copies the earliest snapshot of each range, and checks it against the registry |
+| Under rules 5 the watermark file was no longer updated, although operators prune by a watermark before the log has it. In the restored model, a restart of all lost a declaration, and a current archive did not count | The file is written under all rules, at most once a second as in b9a7f895. Writing it only at a change of the mode or the epoch still failed seed 126 |
+| `restore --archive` took the backup's watermark. The logged one was one entry before the restored log, so a current second archive did not count while the first was down | It takes the archive's watermark |
+
+These worked unchanged: a fill of 20 MiB with a retention set, a kill between two of its segments, and two restores from one backup of a retired cluster with an archive that had no snapshot.
+With the fixes, operators kept their log for a stopped archive after a handoff back to rules 4 and a restart of all. No entry expired in any run.
+
+Two limits remain. An archive with abandoned entries before a hole serves them until a server that holds the present entry at that position answers.
+A late fill rebuilds the whole index, so two archives that fill each other's holes refuse reads at the same time.

@@ -13,8 +13,10 @@ import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogRange;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.archive.replay.StartState;
+import com.lucerna.exchange.archive.snapshot.ArchivedSnapshot;
 import com.lucerna.exchange.archive.snapshot.SnapshotCatalog;
 import com.lucerna.exchange.archive.snapshot.SnapshotCopier;
+import com.lucerna.exchange.archive.snapshot.SnapshotExporter;
 import com.lucerna.exchange.archive.source.ClusterFinder;
 import com.lucerna.exchange.archive.source.LogCopier;
 import com.lucerna.exchange.archive.source.PeerExporter;
@@ -109,7 +111,14 @@ final class ArchiveServer {
                 expiryTimeSupplier,
                 indexLoop::wake);
         snapshotCopier = new SnapshotCopier(
-                catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings, expiryTimeSupplier);
+                catalog,
+                log,
+                clusters,
+                snapshotLoop.createNetwork(credentials),
+                clock,
+                settings,
+                expiryTimeSupplier,
+                this::isIndexedAfter);
         store = new IndexStore(
                 directory.getIndexDirectory(),
                 new IndexCheckpoints(directory.getIndexCheckpointDirectory(), RulesVersion.CURRENT),
@@ -138,7 +147,8 @@ final class ArchiveServer {
         serverNetwork.listen(
                 config.resolveAddress(),
                 LinkKind.INTERNAL,
-                new PeerExporter(log, logCopier::getComparedPosition, historyServer));
+                new PeerExporter(
+                        log, logCopier::getComparedPosition, new SnapshotExporter(catalog)::sendPart, historyServer));
         List<Path> gatewayDirectories = IntStream.range(
                         0, deployment.exchange().gateways().size())
                 .mapToObj(index -> deployment.getDataDirectory(Deployment.getGatewayName(index)))
@@ -149,6 +159,10 @@ final class ArchiveServer {
                 new PeriodicTask("A gateway's fills cannot be imported: ", fillImport::importFiles),
                 new PeriodicTask("A snapshot cannot be read: ", catalog::addUnreadFiles),
                 new PeriodicTask("The index cannot be saved: ", saver::saveIfDue));
+    }
+
+    private boolean isIndexedAfter(ArchivedSnapshot snapshot) {
+        return indexer.hasRowsAfter(snapshot.getPosition(), snapshot.timeMs());
     }
 
     private List<IndexSaver.SnapshotPoint> listSnapshotPoints() {

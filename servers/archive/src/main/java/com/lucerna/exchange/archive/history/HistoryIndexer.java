@@ -2,7 +2,9 @@ package com.lucerna.exchange.archive.history;
 
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.Row;
 import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.archive.replay.ArchiveReplay;
@@ -13,6 +15,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -196,6 +199,21 @@ public final class HistoryIndexer implements Agent {
         }
         IndexProgress progress = readProgress();
         loadStartState(progress.position()).ifPresent(start -> run = new Run(new ArchiveReplay(log, start), progress));
+    }
+
+    /** Returns whether the index has passed the given state, and no gap contains that. Any thread may call it. */
+    public boolean hasRowsAfter(long position, long timeMs) {
+        try (IndexView view = store.openView()) {
+            List<Row> gaps = new ArrayList<>();
+            view.scanRows(new RowKey(Table.GAPS, RowKey.PUBLIC, 0, timeMs, 0), List.of(0), false, gaps::add);
+            return IndexProgress.readProgress(view).position() > position
+                    && gaps.stream()
+                            .noneMatch(gap -> gap.number() <= timeMs
+                                    && position < gap.key().minor());
+        } catch (RuntimeException e) {
+            LOGGER.warn("cannot read the gaps of the index at position={}", position, e);
+            return false;
+        }
     }
 
     private IndexProgress readProgress() {

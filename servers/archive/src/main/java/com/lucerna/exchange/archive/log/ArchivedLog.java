@@ -147,8 +147,13 @@ public final class ArchivedLog {
 
     /** Records that a hole now starts at {@code position}, for which no server has been asked. */
     synchronized void markRemoved(long position) {
-        saveTruncatedPosition(position);
         searchedPosition = Math.min(searchedPosition, position - 1);
+        invalidateIndex(position);
+    }
+
+    /** Makes the indexer start again, and rebuild an index that has reached {@code position}. */
+    public synchronized void invalidateIndex(long position) {
+        saveTruncatedPosition(position);
         truncationCount++;
     }
 

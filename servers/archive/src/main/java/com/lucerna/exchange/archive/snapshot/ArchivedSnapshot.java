@@ -70,6 +70,17 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
         });
     }
 
+    /** Like {@link #readHeader}, but it checks every chunk. */
+    static ArchivedSnapshot verifyFile(Path file) {
+        return readFile(file, (snapshot, manifest, chunks) -> {
+            var buffer = new ExpandableArrayBuffer(FrozenState.MAX_CHUNK_LENGTH);
+            for (ChunkDescriptor chunk : manifest.chunks()) {
+                snapshot.readChunk(chunks, chunk, buffer);
+            }
+            return readHeader(file);
+        });
+    }
+
     private static <T> T readFile(Path file, ContentReader<T> reader) {
         try (var input = new DataInputStream(Files.newInputStream(file));
                 var chunks = new ZstdInputStreamNoFinalizer(input)) {

@@ -3,12 +3,14 @@ package com.lucerna.exchange.archive.snapshot;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -58,6 +60,20 @@ public final class SnapshotCatalog {
 
     Path getDirectory() {
         return directory;
+    }
+
+    Optional<ArchivedSnapshot> findEarliest(long minPosition, long maxPosition) {
+        return Optional.ofNullable(snapshots.ceilingEntry(minPosition))
+                .map(Map.Entry::getValue)
+                .filter(snapshot -> snapshot.getPosition() <= maxPosition);
+    }
+
+    /** Renames and lists a complete file whose content is durable. */
+    void installFile(Path temporaryFile, long epoch) throws IOException {
+        Path file = directory.resolve(SnapshotFiles.getBaseName(epoch) + ArchivedSnapshot.EXTENSION);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncDirectory(directory);
+        addFile(file);
     }
 
     void addFile(Path file) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class SnapshotCopier implements Agent {
     private final NanoClock clock;
     private final ArchiveSettings settings;
     private final LongSupplier expiryTimeSupplier;
+    private final SnapshotFiller filler;
     private @Nullable Transfer transfer;
     private long nextCheckNs;
     private int failureCount;
@@ -53,7 +55,10 @@ public final class SnapshotCopier implements Agent {
             Network network,
             NanoClock clock,
             ArchiveSettings settings,
-            LongSupplier expiryTimeSupplier) {
+            LongSupplier expiryTimeSupplier,
+            Predicate<ArchivedSnapshot> isIndexed) {
+        filler = new SnapshotFiller(
+                catalog, log, clusters, network, clock, settings.downloadMibPerSecond(), expiryTimeSupplier, isIndexed);
         this.expiryTimeSupplier = expiryTimeSupplier;
         this.catalog = catalog;
         this.log = log;
@@ -72,14 +77,18 @@ public final class SnapshotCopier implements Agent {
     @Override
     public int doWork() throws IOException {
         int workCount = network.poll();
+        filler.advanceTransfer();
         if (transfer != null) {
             advanceTransfer(transfer);
         } else if (clock.nanoTime() - nextCheckNs >= 0) {
             nextCheckNs = clock.nanoTime() + CHECK_INTERVAL_NS;
             CheckpointCertificate certificate = clusters.getLatestCertificate();
             CheckpointCertificate previous = clusters.getPreviousCertificate();
-            if (certificate == null || certificate.checkpoint().inputPosition() > log.getSearchedPosition()) {
-                // A hole may yet be filled, which changes the snapshot that is due.
+            long searchedPosition = log.getSearchedPosition();
+            if (!filler.requestSnapshots()
+                    || certificate == null
+                    || certificate.checkpoint().inputPosition() > searchedPosition) {
+                // Another server may yet send entries or a snapshot, which changes the snapshot that is due.
                 return workCount;
             }
             if (previous != null && isPreviousSnapshotDue(previous.checkpoint())) {

@@ -3,7 +3,6 @@ package com.lucerna.exchange.archive.snapshot;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import com.lucerna.exchange.replication.state.ClusterChunk;
 import java.io.IOException;
@@ -11,9 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
@@ -66,10 +63,7 @@ final class SnapshotWriter implements SnapshotDownload.ChunkSink, AutoCloseable 
     private void commitFile(long epoch) throws IOException {
         compressor.flush();
         channel.force(true);
-        Path file = catalog.getDirectory().resolve(SnapshotFiles.getBaseName(epoch) + ArchivedSnapshot.EXTENSION);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncDirectory(catalog.getDirectory());
-        catalog.addFile(file);
+        catalog.installFile(temporaryFile, epoch);
     }
 
     @Override

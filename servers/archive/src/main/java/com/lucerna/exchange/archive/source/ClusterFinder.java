@@ -100,11 +100,11 @@ public final class ClusterFinder {
         latestCertificate = latest;
     }
 
-    List<InetSocketAddress> listOtherArchives() {
+    public List<InetSocketAddress> listOtherArchives() {
         return archiveAddresses;
     }
 
-    Registry getRegistry() {
+    public Registry getRegistry() {
         return registry;
     }
 

@@ -5,6 +5,7 @@ import com.lucerna.exchange.archive.log.LogCursor;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
+import com.lucerna.exchange.protocol.sbe.SnapshotPartRequestDecoder;
 import com.lucerna.exchange.replication.link.DataFrameBuilder;
 import com.lucerna.exchange.replication.link.FrameListener;
 import com.lucerna.exchange.replication.link.FrameWriter;
@@ -12,6 +13,7 @@ import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
@@ -22,10 +24,16 @@ import org.agrona.DirectBuffer;
 public final class PeerExporter implements LinkListener {
     private final ArchivedLog log;
     private final LongSupplier comparedPositionSupplier;
+    private final BiConsumer<Link, Frame> snapshotRequestHandler;
     private final LinkListener otherListener;
 
     /** {@code comparedPositionSupplier} returns {@link LogCopier#getComparedPosition}. No later entry is exported. */
-    public PeerExporter(ArchivedLog log, LongSupplier comparedPositionSupplier, LinkListener otherListener) {
+    public PeerExporter(
+            ArchivedLog log,
+            LongSupplier comparedPositionSupplier,
+            BiConsumer<Link, Frame> snapshotRequestHandler,
+            LinkListener otherListener) {
+        this.snapshotRequestHandler = snapshotRequestHandler;
         this.log = log;
         this.comparedPositionSupplier = comparedPositionSupplier;
         this.otherListener = otherListener;
@@ -67,6 +75,10 @@ public final class PeerExporter implements LinkListener {
 
         @Override
         protected void handleFrame(Link link, Frame frame) {
+            if (frame.getTemplateId() == SnapshotPartRequestDecoder.TEMPLATE_ID) {
+                snapshotRequestHandler.accept(link, frame);
+                return;
+            }
             if (frame.getTemplateId() != ExportRequestDecoder.TEMPLATE_ID) {
                 throw frame.createUnexpectedError();
             }

@@ -226,8 +226,8 @@ class LogCopierTest {
     void fillsAHoleWithTheComparedEntriesOfAnotherArchive() throws IOException {
         var peerLog = new ArchivedLog(Files.createDirectory(directory.resolve("peer")));
         var comparedPosition = new AtomicLong();
-        peerArchive =
-                new PeerExporter(peerLog, comparedPosition::get, createProxy(LinkListener.class, (_, _, _) -> null));
+        peerArchive = new PeerExporter(
+                peerLog, comparedPosition::get, (_, _) -> {}, createProxy(LinkListener.class, (_, _, _) -> null));
         try (var archive = new LaggingArchive(18);
                 var peerWriter = new LogWriter(peerLog, 1 << 20, Runnable::run)) {
             TestEntries.appendEntries(peerWriter, 1, 11);
@@ -289,6 +289,7 @@ class LogCopierTest {
         peerArchive = new PeerExporter(
                 writeLog("peer", peerPosition, entryFactory),
                 () -> peerPosition,
+                (_, _) -> {},
                 createProxy(LinkListener.class, (_, _, _) -> null));
     }
 

@@ -20,8 +20,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** An archive that returns after the operators have pruned its next entry. */
@@ -102,6 +106,51 @@ final class ArchiveHoleTest extends RunbookFixture {
                         && status.path("holes").isEmpty());
         cluster.killNode(RETURNING_ARCHIVE);
         assertHistoryIsComplete(COMPLETE_ARCHIVE, accountId);
+    }
+
+    /** The exchange's first archive starts at a checkpoint, so its log can be executed only from its snapshot. */
+    @ParameterizedTest(name = "isFirstArchiveDown={0}")
+    @ValueSource(booleans = {false, true})
+    void newArchiveGetsTheHistoryOfOneThatLacksTheFirstEntry(boolean isFirstArchiveDown) {
+        exchange.start();
+        waitUntilLogIsPruned();
+        DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
+        DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
+        cluster.startNode(COMPLETE_ARCHIVE);
+        waitForStatus(COMPLETE_ARCHIVE, status -> status.path("indexedPosition").asLong() > 0);
+        int accountId;
+        try (ExchangeClient trader = exchange.connectNewTrader()) {
+            trader.placeOrder(createOrder(Side.BUY).setClientOrderId("in-hole"));
+            accountId = trader.getAccount().accountId();
+        }
+        waitUntilLogIsPruned();
+        if (isFirstArchiveDown) {
+            cluster.killNode(COMPLETE_ARCHIVE);
+            cluster.startNode(RETURNING_ARCHIVE);
+            waitForStatus(
+                    RETURNING_ARCHIVE, status -> status.path("indexedPosition").asLong() > 0);
+        }
+
+        // A gateway reads the archives' files at its start.
+        IntStream.range(0, exchange.getDeployment().exchange().gateways().size())
+                .mapToObj(Node::ofGateway)
+                .forEach(cluster::killNode);
+        cluster.start();
+
+        JsonNode expected = waitForStatus(COMPLETE_ARCHIVE, _ -> true);
+        assertThat(expected.path("firstPosition").asLong()).isGreaterThan(1);
+        waitForStatus(
+                RETURNING_ARCHIVE, status -> status.at("/snapshotEpochs/0").equals(expected.at("/snapshotEpochs/0")));
+        cluster.killNode(COMPLETE_ARCHIVE);
+        assertHistoryIsComplete(RETURNING_ARCHIVE, accountId);
+    }
+
+    private void waitUntilLogIsPruned() {
+        Node leader = cluster.waitForLeader();
+        long lastIndex = waitForStatus(leader, _ -> true).at("/log/lastIndex").asLong();
+        Stream.concat(Stream.of(leader), exchange.listFollowers(leader).stream())
+                .forEach(node -> waitForStatus(
+                        node, status -> status.at("/log/baseIndex").asLong() > lastIndex));
     }
 
     /** {@code readRows} throws if the history has a gap. */
