@@ -71,6 +71,10 @@ Three existing tests failed with the rule.
 output. While a follower was down, the other two signed different digests. The follower returned, and waited 10 s for a checkpoint that needed its own
 signature. The other follower then failed and waited likewise, so nothing was certified for 23 s, and the log of 2 MiB filled. Seeds 91000 to 91299 pass with the rule as built.
 
+The leader now subtracts the signatures on minority digests from the operators that could certify the awaited checkpoint, and withdraws its target
+if the rest are no majority. Ending the wait on the follower was rejected, because the leader would still withhold the old log. `CatchUpTargetTest` scripts
+the sequence. From the restart to the next certificate took 10.5 s with epochs of 1 s, and 1.7 or 4.2 s with epochs of 18 s. It now takes at most 0.5 s.
+
 ## Result
 
 `reference.toml` on an otherwise idle machine with 32 cores and one disk, alternated in this order. The new build also had about half of the

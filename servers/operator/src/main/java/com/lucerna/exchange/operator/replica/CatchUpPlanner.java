@@ -287,12 +287,12 @@ public final class CatchUpPlanner {
                 && hasCurrentMajority(nowNs);
     }
 
-    /** Otherwise clients wait for the lagging peer, which should then load whatever exists. */
+    /** Returns whether a majority is current and has equal states. Otherwise clients or checkpoints wait for the lagging peer, which should then load whatever exists. */
     private boolean hasCurrentMajority(long nowNs) {
         long currentCount = peers.stream()
                 .filter(peer -> peer.position > 0 && isCurrent(peer) && nowNs - peer.statusNs < STATUS_TIMEOUT_NS)
                 .count();
-        return currentCount + 1 > peers.size() / 2;
+        return currentCount + 1 - snapshots.getMinorityVoteCount() > peers.size() / 2;
     }
 
     private boolean isCurrent(Peer peer) {

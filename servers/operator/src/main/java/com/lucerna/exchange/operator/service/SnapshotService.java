@@ -68,6 +68,9 @@ public interface SnapshotService {
     /** Returns the latest progress, without allocating. Called in every duty cycle. */
     SnapshotStatus getStatus();
 
+    /** Returns the highest number of signatures that differ from their epoch's most signed checkpoint, after the last certified epoch. */
+    int getMinorityVoteCount();
+
     /** Returns whether the volume held the evidence of a divergence when this process started. */
     boolean hasDivergenceEvidence();
 

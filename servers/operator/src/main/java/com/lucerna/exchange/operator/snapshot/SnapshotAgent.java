@@ -214,6 +214,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     @Override
+    public int getMinorityVoteCount() {
+        return certifier.getMinorityVoteCount();
+    }
+
+    @Override
     public boolean hasDivergenceEvidence() {
         return volumeHealth.hasDivergenceEvidence();
     }

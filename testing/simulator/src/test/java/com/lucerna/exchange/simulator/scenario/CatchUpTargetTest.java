@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpTargetTest {
@@ -73,6 +75,35 @@ class CatchUpTargetTest {
             repairFollower.run();
             repairLeader.run();
             followers.getFirst().kill().run();
+        });
+    }
+
+    /** Without an earlier tie, the first different digests are those of the checkpoint that the follower awaits. */
+    @ParameterizedTest(name = "epochLengthMs={0} hasEarlierTie={1} isLeaderDiverged={2}")
+    @CsvSource({"1000, true, true", "1000, true, false", "18000, true, true", "18000, false, true", "18000, false, false"})
+    void restartedFollowerAwaitsNoCheckpointWhileTheOthersSignDifferentDigests(
+            long epochLengthMs, boolean hasEarlierTie, boolean isLeaderDiverged) {
+        Scripts.assertPassesUntraced(Scripts.createShape(epochLengthMs, 16 << 20), simulation -> {
+            simulation.waitUntilHealthy();
+            OperatorServer leader = getLeader(simulation);
+            OperatorServer restarted = listFollowers(simulation).getFirst();
+            OperatorServer diverged = isLeaderDiverged ? leader : listFollowers(simulation).getLast();
+            Runnable restart = restarted.kill();
+            diverged.diverge(DivergentEngine.Divergence.STATE);
+            simulation.workload.placeRestingOrders(3_000);
+            simulation.workload.setTrading(true);
+            simulation.runForMs(hasEarlierTie ? epochLengthMs + 500 : 100);
+            long certifiedEpoch = leader.createReport().snapshots().certifiedEpoch();
+
+            // With a fast disk it could load and replay before the leader's next status names a target.
+            Runnable repair = restarted.slowDisks(0, 20);
+            restart.run();
+            simulation.runForMs(500);
+            repair.run();
+            simulation.runForMs(500);
+
+            assertThat(restarted.createReport().snapshots().certifiedEpoch()).isGreaterThan(certifiedEpoch);
+            assertThat(diverged.createReport().execution().divergenceCount()).isPositive();
         });
     }
 

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.operator.snapshot.certification;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
 import com.lucerna.exchange.checkpoint.Abort;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.Checkpoint;
@@ -17,8 +20,10 @@ import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -47,6 +52,7 @@ public final class Certifier {
     private long signedEpoch;
     private long reproducedEpoch;
     private long outvotedEpoch;
+    private volatile int minorityVoteCount;
 
     public Certifier(MemberKey key, SnapshotStore store, List<SnapshotPeer> peers) {
         this.key = key;
@@ -73,6 +79,11 @@ public final class Certifier {
 
     public long getOutvotedEpoch() {
         return outvotedEpoch;
+    }
+
+    /** Any thread may call it. */
+    public int getMinorityVoteCount() {
+        return minorityVoteCount;
     }
 
     /** Returns the signable position at which {@link #updateVotes} has something to sign. */
@@ -143,6 +154,20 @@ public final class Certifier {
         for (Checkpoint checkpoint : computedCheckpoints.values()) {
             judgeCheckpoint(checkpoint, votes);
         }
+        minorityVoteCount = countMinorityVotes(votes);
+    }
+
+    private int countMinorityVotes(List<Vote<Checkpoint>> votes) {
+        long certifiedEpoch = store.findLatestCertified().map(Checkpoint::epoch).orElse(0L);
+        Map<Long, Map<Checkpoint, Integer>> voteCountsByEpoch = votes.stream()
+                .map(Vote::statement)
+                .filter(checkpoint -> checkpoint.epoch() > certifiedEpoch)
+                .collect(groupingBy(Checkpoint::epoch, toMap(Function.identity(), _ -> 1, Integer::sum)));
+        return voteCountsByEpoch.values().stream()
+                .map(Map::values)
+                .mapToInt(counts -> counts.stream().reduce(0, Integer::sum) - Collections.max(counts))
+                .max()
+                .orElse(0);
     }
 
     public PeerSummary createSummary(List<PartialSnapshot> partialSnapshots) {
