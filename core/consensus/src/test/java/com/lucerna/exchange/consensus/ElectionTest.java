@@ -111,6 +111,25 @@ class ElectionTest {
         assertThat(cluster.getRaft(leaderId).getLeaderChangeReason()).isEqualTo("leader id=" + leaderId + " was slow");
     }
 
+    @ParameterizedTest(name = "nodeCount={0}")
+    @ValueSource(ints = {3, 5})
+    void successorThatWouldLoseGetsASecondTimeoutToCatchUp(int nodeCount) {
+        var cluster = TestCluster.createRunning(nodeCount, 1);
+        int leaderId = cluster.findLeader();
+        int successorId = cluster.getPeer(leaderId, 1);
+        long term = cluster.getRaft(leaderId).getTerm();
+        cluster.nodes[successorId].log.isFull = true;
+        cluster.commitEntries(3);
+
+        cluster.getRaft(leaderId).transferLeadership(successorId, "was slow");
+        cluster.run(150);
+        cluster.nodes[successorId].log.isFull = false;
+        cluster.run(100);
+
+        assertThat(cluster.findLeader()).isEqualTo(successorId);
+        assertThat(cluster.getRaft(successorId).getTerm()).isEqualTo(term + 1);
+    }
+
     @Test
     void resumesProposalsIfSuccessorIsDown() {
         var cluster = TestCluster.createRunning(3, 1);

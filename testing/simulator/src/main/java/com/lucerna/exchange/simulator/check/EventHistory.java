@@ -29,6 +29,10 @@ public final class EventHistory {
         }
     }
 
+    public long countEvents() {
+        return eventsByMarket.values().stream().mapToLong(Map::size).sum();
+    }
+
     /** Compares the final book with the one that the events build, unless every subscriber missed the same event. */
     public void checkFinalDepth(Depth depth, int levelCount) {
         NavigableMap<Long, byte[]> events = getEvents(depth.marketId());

@@ -60,6 +60,11 @@ public final class GatewayServer extends Server {
         return super.cutPower();
     }
 
+    /** Fails every new write until the returned action runs. */
+    public Runnable failDisk() {
+        return disk.failWrites();
+    }
+
     /** Completes no sync until the returned action runs. */
     public Runnable stallDisk() {
         return disk.stallWrites();

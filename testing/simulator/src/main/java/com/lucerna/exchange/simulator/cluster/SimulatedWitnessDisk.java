@@ -22,6 +22,7 @@ final class SimulatedWitnessDisk {
     private @Nullable WitnessState stateInFlight;
     private long completionNs;
     private int stallCount;
+    private int failureCount;
 
     SimulatedWitnessDisk(Scheduler scheduler, long meanSyncNs) {
         this.scheduler = scheduler;
@@ -64,7 +65,7 @@ final class SimulatedWitnessDisk {
     }
 
     private void startWrite(WatermarkStore store, SimulatedProcess process) {
-        if (stateInFlight == null && (stateInFlight = store.findUnsyncedState()) != null) {
+        if (stateInFlight == null && failureCount == 0 && (stateInFlight = store.findUnsyncedState()) != null) {
             completionNs = scheduler.getNowNs() + 1 + scheduler.getRandom().nextLong(2 * meanSyncNs);
             scheduler.scheduleAtNs(completionNs, process::wake);
         }
@@ -74,6 +75,12 @@ final class SimulatedWitnessDisk {
     Runnable stallWrites() {
         stallCount++;
         return () -> stallCount--;
+    }
+
+    /** Starts no write until the returned action runs. Unlike a stalled write, a failed one cannot survive a crash. */
+    Runnable failWrites() {
+        failureCount++;
+        return () -> failureCount--;
     }
 
     void dropPageCache() {

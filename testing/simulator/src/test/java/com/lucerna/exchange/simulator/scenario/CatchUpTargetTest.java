@@ -80,14 +80,21 @@ class CatchUpTargetTest {
 
     /** Without an earlier tie, the first different digests are those of the checkpoint that the follower awaits. */
     @ParameterizedTest(name = "epochLengthMs={0} hasEarlierTie={1} isLeaderDiverged={2}")
-    @CsvSource({"1000, true, true", "1000, true, false", "18000, true, true", "18000, false, true", "18000, false, false"})
+    @CsvSource({
+        "1000, true, true",
+        "1000, true, false",
+        "18000, true, true",
+        "18000, false, true",
+        "18000, false, false"
+    })
     void restartedFollowerAwaitsNoCheckpointWhileTheOthersSignDifferentDigests(
             long epochLengthMs, boolean hasEarlierTie, boolean isLeaderDiverged) {
         Scripts.assertPassesUntraced(Scripts.createShape(epochLengthMs, 16 << 20), simulation -> {
             simulation.waitUntilHealthy();
             OperatorServer leader = getLeader(simulation);
             OperatorServer restarted = listFollowers(simulation).getFirst();
-            OperatorServer diverged = isLeaderDiverged ? leader : listFollowers(simulation).getLast();
+            OperatorServer diverged =
+                    isLeaderDiverged ? leader : listFollowers(simulation).getLast();
             Runnable restart = restarted.kill();
             diverged.diverge(DivergentEngine.Divergence.STATE);
             simulation.workload.placeRestingOrders(3_000);

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rollbacks of orders that the gateways acknowledged ahead of their own syncs. */
 class UnsyncedReleaseTest {
@@ -18,6 +21,14 @@ class UnsyncedReleaseTest {
     private static Runnable injectOnGateways(Simulation simulation, Function<GatewayServer, Runnable> fault) {
         return FaultInjector.combineActions(
                 simulation.gateways.stream().map(fault).toList());
+    }
+
+    private static Runnable stepClocks(Simulation simulation, long offsetMs) {
+        List<Host> hosts = Stream.concat(
+                        simulation.getActiveCluster().listHosts().stream(), simulation.listGatewayHosts().stream())
+                .toList();
+        hosts.forEach(host -> host.setClockOffsetMs(offsetMs));
+        return () -> hosts.forEach(host -> host.setClockOffsetMs(0));
     }
 
     private static long countAcknowledgments(Simulation simulation) {
@@ -33,7 +44,7 @@ class UnsyncedReleaseTest {
     /** Copies the operators' disks after the gateways' last sync, and before further acknowledgments. */
     private static Runnable copyDisksWithinWindow(Simulation simulation) {
         startTrading(simulation);
-        Runnable resumeSyncs = injectOnGateways(simulation, GatewayServer::stallDisk);
+        Runnable resumeSyncs = injectOnGateways(simulation, GatewayServer::failDisk);
         simulation.getActiveCluster().saveDiskImages();
         simulation.runForMs(10);
         long acknowledgedCount = countAcknowledgments(simulation);
@@ -106,10 +117,7 @@ class UnsyncedReleaseTest {
             simulation.workload.setTrading(quietMs == 0);
             simulation.runForMs(WINDOW_MS);
             simulation.getActiveCluster().saveDiskImages();
-            Runnable correctClocks = Scripts.injectOnAll(simulation, operator -> {
-                operator.getHost().setClockOffsetMs(clockStepMs);
-                return () -> operator.getHost().setClockOffsetMs(0);
-            });
+            Runnable correctClocks = stepClocks(simulation, clockStepMs);
             simulation.runForMs(quietMs);
             long acknowledgedCount = countAcknowledgments(simulation);
             simulation.workload.setTrading(true);
@@ -117,6 +125,55 @@ class UnsyncedReleaseTest {
             assertThat(countAcknowledgments(simulation)).isGreaterThan(acknowledgedCount);
             assertThat(recoverWithoutLeader(simulation, GatewayServer::cutPower, correctClocks, 2))
                     .isFalse();
+        });
+    }
+
+    /** No sync follows the copy, so only the window keeps the gateways from releasing what the power loss would hide. */
+    @ParameterizedTest(name = "ageMs={0} isGatewayPaused={1} clockStepMs={2}")
+    @CsvSource({"101, false, 0", "101, true, 0", "200, false, -3600000", "200, true, -200", "200, true, 3600000"})
+    void failedSyncsHideNoCopyThatIsOlderThanTheWindow(long ageMs, boolean isGatewayPaused, long clockStepMs) {
+        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+            startTrading(simulation);
+            simulation.workload.setTrading(false);
+            // The background sync covers the last acknowledgments meanwhile.
+            simulation.runForMs(60);
+            Runnable repair = injectOnGateways(simulation, GatewayServer::failDisk);
+            simulation.getActiveCluster().saveDiskImages();
+            long acknowledgedCount = countAcknowledgments(simulation);
+            Runnable correctClocks = stepClocks(simulation, clockStepMs);
+            Runnable resume = isGatewayPaused ? injectOnGateways(simulation, GatewayServer::pause) : () -> {};
+            simulation.runForMs(ageMs);
+            resume.run();
+            simulation.workload.setTrading(true);
+            simulation.runForMs(WINDOW_MS);
+
+            assertThat(countAcknowledgments(simulation)).isEqualTo(acknowledgedCount);
+            correctClocks.run();
+            assertThat(recoverWithoutLeader(simulation, GatewayServer::cutPower, repair, 2))
+                    .isTrue();
+        });
+    }
+
+    /** The operator still replicates and executes, so only its sync is missing. */
+    @ParameterizedTest(name = "operatorId={0}")
+    @ValueSource(ints = {0, 1, 2})
+    void releasesNoResultOrEventThatNeitherTheGatewayNorEveryOperatorHasSynced(int operatorId) {
+        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+            startTrading(simulation);
+            OperatorServer operator =
+                    simulation.getActiveCluster().getOperators().get(operatorId);
+            Runnable repairOperator = operator.slowDisks(3_600_000, 0);
+            Runnable repairGateways = injectOnGateways(simulation, GatewayServer::failDisk);
+            simulation.runForMs(10);
+            long acknowledgedCount = countAcknowledgments(simulation);
+            long eventCount = simulation.environment.checks().events.countEvents();
+            simulation.runForMs(WINDOW_MS);
+
+            assertThat(countAcknowledgments(simulation)).isEqualTo(acknowledgedCount);
+            assertThat(simulation.environment.checks().events.countEvents()).isEqualTo(eventCount);
+            repairGateways.run();
+            repairOperator.run();
+            operator.kill().run();
         });
     }
 
