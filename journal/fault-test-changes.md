@@ -244,3 +244,13 @@ A model that wrote none of these changes read them. Its verdicts are model-label
 | `DifferentialTest` started no history under rules version 4 once version 5 was current | **Weaker**, and repaired |
 
 The tester changed one test itself: `medianOfOldAndNewReportsLiquidatesNobody` uses an index without a timeout, since no other keeps old reports now. Its assertions are the same.
+
+## The release rule
+
+A model that wrote none of these changes read them, and ran [mutants](release-rule.md#an-independent-test). Its verdicts are model-labelled, and the repairs are its own.
+
+| Change | Verdict |
+| --- | --- |
+| `GatewayDiskTest` keeps its limit of 10 ms only with an operator down | **Weaker**, and repaired. No test had an operator that runs but does not sync. `UnsyncedReleaseTest` now requires 10 ms for results and events with each operator's disk stalled. With all disks working, 100 ms is the intended limit |
+| `CatchUpTargetTest` reads its count 100 ms later | As strict. No client trades meanwhile, so only a replay reaches 3,000 requests |
+| `LeadershipMonitor` waits a second timeout, so that `PartialFailureTest` passes | A fix of the product, and the test is unchanged. The wait applies only while the successor would lose. It had no test of its own; `ElectionTest` now fails without it |

@@ -88,3 +88,32 @@ changes of rules version 5. Times are in ms. Nothing was refused, and no check f
 | The rule | 5 | 0.82 | 2.90 | 6.4 | 20 | 8.9 | 7.1 |
 | b9a7f895 | 2 | 1.54 | 3.12 | 4.9 | 17 | 7.4 | 8.3 |
 | The rule | 1 | 0.75 | 2.05 | 3.0 | 8 | 3.6 | 4.1 |
+
+## An independent test
+
+A model that did not write the rule tested it; the results are model-labelled. Real clusters of 3 operators and 2 gateways took 2,000 requests/s from the audit's
+clients, on an overloaded machine. Each trial copied both followers' disks, killed the operators and gateways, and restarted the gateways and the copies. A power loss
+was a kill followed by the deletion of `witness-unsynced-v1`.
+
+| Gateway fault | Age of the copies | Trials | Result |
+| --- | --- | --- | --- |
+| Kill, also after a disk stall or a pause | 31 to 350 ms | 7 | Recovery waited in the 6 with later acknowledgments. No loss |
+| Power loss, also after a quiet period, a pause, or a clock step of up to an hour | 129 ms to 1 s | 10 | Recovery waited. No loss |
+| Disk stall from the copy on, and then a power loss | 66 to 154 ms | 4 | 3 had no later acknowledgment. One lost at least 35 requests: the stated limit |
+| Kill and power loss, with one gateway or one operator of b9a7f895 | 72 to 187 ms | 4 | No loss, nor in 6 failovers |
+
+With gateway syncs of 15 ms, the median latency was 7.7 ms with all operators and 20.5 ms with a dead follower. A healthy cluster still held about 45% as many frames
+as one with a dead follower, probably because the overloaded machine often exceeded the leader's timeout of 1 ms.
+
+The first store to a mapped page after its write-back is a page fault in the file system. A separate program measured 37 µs in the median, 0.7 ms at p99
+and at most 9 ms. With Linux's defaults a shard should pay that about twice a minute.
+
+| Mutant | Tests that failed | Tests that now fail too |
+| --- | --- | --- |
+| No mapped record | `ReleaseWindowTest`. In the simulator, a stalled write could survive the kill | `UnsyncedReleaseTest`, whose writes now fail instead |
+| No limit of 100 ms | `ReleaseWindowTest`, and the stall in `UnsyncedReleaseTest`. Background syncs covered all 13 rollbacks | 5 rollbacks without a sync |
+| A majority instead of all disks; feeds always set the flag | `GatewayDiskTest` | `UnsyncedReleaseTest` |
+| The leader's own disk does not count | None | `UnsyncedReleaseTest` |
+| The leader waits 50 ms for the last operator | None | `FullReplicationWaitTest` |
+
+The middle column covers `ReleaseWindowTest`, `UnsyncedReleaseTest` and `GatewayDiskTest`.
