@@ -199,6 +199,20 @@ them with the trading rules. The repair is its own.
 
 `RandomHistory` draws neither matching command; `MatchingCommandScenarioTest` compares the engines on those.
 
+## Replication slots
+
+A model that wrote none of these changes read them. Its verdicts are model-labelled, and the repairs are its own.
+
+| Change | Verdict |
+| --- | --- |
+| `ArchivePinModel`: a declaration gave up all entries at once, and could be lost | **Weaker**, and it hid a regression. Both earlier checks are back, and pass with the fix |
+| `ArchivePinModel`: any archive that starts early enough counted | **Weaker**. It now counts only if what it lacks is given up or was stored before, or if each has a hole. Earlier, this same archive had to have stored it. That difference is the redesign's purpose and stays: an archive with an old hole cannot be told from one that got a hole on an empty mount point |
+| `ArchiveCoverageTest`: the archive of release 4cf8e2c on a standby, and the late archive after that release | **Lost** while their code stayed. They are back in `EarlierReleaseArchiveTest` |
+| `ArchivePinTest`: the new operator that waits for the complete archive, and `mayLackEntries` | **Lost**, and back. The second now asserts `isUnarchived`, which replaced that method |
+| Both: the cases in which a more complete archive displaces another | Rightly inverted or removed: that comparison stopped orders. `ArchiveHoleTest` asserts the outcome, a whole history in each archive |
+| `EntryMergerTest`: four scenarios moved to `LogCopierTest` | **Weaker** by their size. They have their 120 entries, owed positions and pruning steps of 1,000 again |
+| `ArchiveHoleTest` | Stricter. Its assertions stay; the complete archive is stopped first so that the hole still arises |
+
 ## Steady time
 
 A model that wrote none of these changes read them. Its verdicts are model-labelled, and the repairs are its own.
