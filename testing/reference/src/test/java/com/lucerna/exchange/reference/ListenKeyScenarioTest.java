@@ -73,6 +73,38 @@ final class ListenKeyScenarioTest extends ScenarioSupport {
                 .isEqualTo(new ListenKeyRegister(8, driver.getTimeMs() + HOUR_MS));
     }
 
+    @Test
+    void showsEachChangeToAGatewayThatUsesTheRegister() {
+        raiseRegister(new ListenKeyRegister(0, driver.getTimeMs() + 5_000));
+
+        executeAction(RENEW);
+        assertThat(raiseRegister(ListenKeyRegister.UNUSED))
+                .isEqualTo(new ListenKeyRegister(0, driver.getTimeMs() + HOUR_MS));
+
+        executeAction(DELETE);
+        driver.advanceTime(1_000);
+        assertThat(raiseRegister(new ListenKeyRegister(0, driver.getTimeMs() + HOUR_MS)))
+                .isEqualTo(new ListenKeyRegister(1, 0));
+    }
+
+    @Test
+    void showsAnEarlierDeletionAtTheFirstUseOfTheRegister() {
+        executeAction(DELETE);
+
+        raiseRegister(ListenKeyRegister.UNUSED);
+
+        assertThat(raiseRegister(new ListenKeyRegister(0, driver.getTimeMs() + HOUR_MS)))
+                .isEqualTo(new ListenKeyRegister(1, 0));
+    }
+
+    @Test
+    void expiresAnHourAfterARenewalByAGatewayWhoseClockIsAhead() {
+        raiseRegister(new ListenKeyRegister(0, driver.getTimeMs() + 24 * HOUR_MS));
+        driver.advanceTime(HOUR_MS);
+
+        assertThat(executeAction(READ)).isEqualTo(new State(1, 0));
+    }
+
     /** The histories include the register writes of an earlier release's gateway, and returns to rules version 4. */
     @Test
     void neverRevivesAnEndedGeneration() {

@@ -6,11 +6,14 @@ import com.lucerna.exchange.engine.IdLimits;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.ListenKeyRegister;
 
-/** Converts listen keys from and to the {@link ListenKeyRegister} of earlier rules versions. */
+/**
+ * Converts listen keys from and to the {@link ListenKeyRegister} of earlier rules versions. A gateway of release b9a7f895
+ * reads and writes that register under later rules too.
+ */
 public final class LegacyListenKeys {
     private LegacyListenKeys() {}
 
-    /** Raises a writable key's listen key to its register. A gateway of an earlier release still writes that under later rules. */
+    /** Raises a writable key's listen key to its register, if it has one. */
     public static void importRegister(ExchangeState state, long key) {
         long session = state.sessions.findSessionOfKey(key, ListenKeyRegister.SLOT);
         if (session == NO_RECORD) {
@@ -27,19 +30,34 @@ public final class LegacyListenKeys {
         }
     }
 
+    /** Raises a key's register, if it has one, to its listen key. */
+    public static void exportRegister(ExchangeState state, long key) {
+        long session = state.sessions.findSessionOfKey(key, ListenKeyRegister.SLOT);
+        if (session == NO_RECORD || isUnused(key)) {
+            return;
+        }
+        long expiryMs = KeyRecord.LISTEN_KEY_EXPIRY_MS.get(key);
+        var register = new ListenKeyRegister(
+                KeyRecord.LISTEN_KEY_GENERATION.get(key),
+                expiryMs == 0 ? 0 : expiryMs - state.getSteadyMs() + state.getNowMs());
+        state.sessions.table.prepareWrite(session);
+        SessionRecord.CONNECTION_NUMBER.set(
+                session, Math.max(SessionRecord.CONNECTION_NUMBER.get(session), register.encodeNumber()));
+    }
+
+    /** Returns whether the key's own fields have never held a listen key since the last change to rules that store them. */
+    public static boolean isUnused(long key) {
+        return KeyRecord.LISTEN_KEY_GENERATION.get(key) == 0 && KeyRecord.LISTEN_KEY_EXPIRY_MS.get(key) == 0;
+    }
+
     /** Moves every listen key to its register, so that a return to earlier rules neither ends nor revives one. */
     static void exportRegisters(ExchangeState state) {
         Sessions sessions = state.sessions;
         for (int sessionId = sessions.getSessionCount(); sessionId >= 1; sessionId--) {
             long key = sessions.findKey(SessionRecord.KEY_ID.get(sessions.findSession(sessionId)));
-            long expiryMs = KeyRecord.LISTEN_KEY_EXPIRY_MS.get(key);
-            int generation = KeyRecord.LISTEN_KEY_GENERATION.get(key);
-            if (generation != 0 || expiryMs != 0) {
-                raiseRegister(
-                        state,
-                        key,
-                        new ListenKeyRegister(
-                                generation, expiryMs == 0 ? 0 : expiryMs - state.getSteadyMs() + state.getNowMs()));
+            if (!isUnused(key)) {
+                createRegisterIfAbsent(sessions, key);
+                exportRegister(state, key);
                 sessions.keys.prepareWrite(key);
                 KeyRecord.LISTEN_KEY_GENERATION.set(key, 0);
                 KeyRecord.LISTEN_KEY_EXPIRY_MS.set(key, 0);
@@ -48,18 +66,11 @@ public final class LegacyListenKeys {
     }
 
     /** If a limit prevents the register's session, it also prevents each login by which a gateway checks that listen key. */
-    private static void raiseRegister(ExchangeState state, long key, ListenKeyRegister register) {
-        Sessions sessions = state.sessions;
-        long session = sessions.findSessionOfKey(key, ListenKeyRegister.SLOT);
-        if (session == NO_RECORD) {
-            if (KeyRecord.SESSION_COUNT.get(key) >= EngineLimits.MAX_SESSIONS_PER_KEY
-                    || sessions.getSessionCount() >= IdLimits.BEFORE_V5.maxSessionCount()) {
-                return;
-            }
-            session = sessions.createSession(key, ListenKeyRegister.SLOT);
+    private static void createRegisterIfAbsent(Sessions sessions, long key) {
+        if (sessions.findSessionOfKey(key, ListenKeyRegister.SLOT) == NO_RECORD
+                && KeyRecord.SESSION_COUNT.get(key) < EngineLimits.MAX_SESSIONS_PER_KEY
+                && sessions.getSessionCount() < IdLimits.BEFORE_V5.maxSessionCount()) {
+            var _ = sessions.createSession(key, ListenKeyRegister.SLOT);
         }
-        sessions.table.prepareWrite(session);
-        SessionRecord.CONNECTION_NUMBER.set(
-                session, Math.max(SessionRecord.CONNECTION_NUMBER.get(session), register.encodeNumber()));
     }
 }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.protocol.ListenKeyRegister;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.LegacyListenKeys;
@@ -31,7 +32,7 @@ final class ListenKeys {
     ResultCode updateListenKey(long session, ListenKeyAction action, CommandResult result) {
         long key = refreshKey(session);
         // The first use issues generation 0, whose token may come from a release that stored no listen keys.
-        if (KeyRecord.LISTEN_KEY_GENERATION.get(key) == 0 && !isIssued(key)) {
+        if (LegacyListenKeys.isUnused(key)) {
             startLifetime(key);
         }
         if (action == ListenKeyAction.CREATE || (action == ListenKeyAction.RENEW && isIssued(key))) {
@@ -39,6 +40,7 @@ final class ListenKeys {
         } else if (action == ListenKeyAction.DELETE && isIssued(key)) {
             endGeneration(key);
         }
+        LegacyListenKeys.exportRegister(state, key);
         result.describeListenKey(
                 KeyRecord.LISTEN_KEY_GENERATION.get(key),
                 isIssued(key) ? KeyRecord.LISTEN_KEY_EXPIRY_MS.get(key) - state.getSteadyMs() : 0);
@@ -57,12 +59,16 @@ final class ListenKeys {
         long key = sessions.findKey(SessionRecord.KEY_ID.get(session));
         sessions.keys.prepareWrite(key);
         int previousGeneration = KeyRecord.LISTEN_KEY_GENERATION.get(key);
-        LegacyListenKeys.importRegister(state, key);
+        // Only a login on its slot writes the register. Importing its Unix time again could extend the expiry.
+        if (LegacyListenKeys.isUnused(key) || SessionRecord.SLOT.get(session) == ListenKeyRegister.SLOT) {
+            LegacyListenKeys.importRegister(state, key);
+        }
         if (isIssued(key) && KeyRecord.LISTEN_KEY_EXPIRY_MS.get(key) <= state.getSteadyMs()) {
             endGeneration(key);
         } else if (KeyRecord.LISTEN_KEY_GENERATION.get(key) != previousGeneration) {
             notifySessions(key);
         }
+        LegacyListenKeys.exportRegister(state, key);
         return key;
     }
 

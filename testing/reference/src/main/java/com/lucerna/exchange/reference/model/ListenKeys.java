@@ -31,12 +31,12 @@ final class ListenKeys {
         this.events = events;
     }
 
-    Outcome updateListenKey(ExchangeState.Key key, ListenKeyAction action) {
-        Lease lease = refreshLease(key);
+    Outcome updateListenKey(Session session, ListenKeyAction action) {
+        Lease lease = refreshLease(session);
         var renewed = new Lease(lease.generation, state.steadyMs + LIFETIME_MS);
         lease = lease.equals(UNUSED) ? renewed : lease;
         lease = storeLease(
-                key,
+                session.key,
                 switch (action) {
                     case CREATE -> renewed;
                     case RENEW -> lease.expiryMs == 0 ? lease : renewed;
@@ -48,16 +48,18 @@ final class ListenKeys {
 
     int refreshAtLogin(Session session) {
         return state.hasRules(RulesVersion.V5) && Limits.isWebSlot(session.slot)
-                ? refreshLease(session.key).generation
+                ? refreshLease(session).generation
                 : 0;
     }
 
-    private Lease refreshLease(ExchangeState.Key key) {
-        Lease lease = Collections.max(
-                List.of(
-                        leasesByKeyId.getOrDefault(key.id(), UNUSED),
-                        findRegister(key).map(this::decodeRegister).orElse(UNUSED)),
-                Comparator.comparingInt(Lease::generation).thenComparingLong(Lease::expiryMs));
+    private Lease refreshLease(Session session) {
+        ExchangeState.Key key = session.key;
+        Lease lease = leasesByKeyId.getOrDefault(key.id(), UNUSED);
+        if (lease.equals(UNUSED) || session.slot == ListenKeyRegister.SLOT) {
+            lease = Collections.max(
+                    List.of(lease, findRegister(key).map(this::decodeRegister).orElse(UNUSED)),
+                    Comparator.comparingInt(Lease::generation).thenComparingLong(Lease::expiryMs));
+        }
         boolean hasExpired = lease.expiryMs != 0 && lease.expiryMs <= state.steadyMs;
         return storeLease(key, hasExpired ? new Lease(lease.generation + 1, 0) : lease);
     }
@@ -84,6 +86,9 @@ final class ListenKeys {
                                     .listenKeyGeneration(lease.generation)));
         }
         leasesByKeyId.put(key.id(), lease);
+        if (!lease.equals(UNUSED)) {
+            raiseRegister(key, lease);
+        }
         return lease;
     }
 
@@ -98,11 +103,14 @@ final class ListenKeys {
                     && state.sessions.size() < 4_194_303) {
                 state.sessions.add(new Session(state.sessions.size() + 1, session.key, ListenKeyRegister.SLOT));
             }
-            long expiryMs = lease.expiryMs == 0 ? 0 : state.nowMs + lease.expiryMs - state.steadyMs;
-            long number = new ListenKeyRegister(lease.generation, expiryMs).encodeNumber();
-            findRegister(session.key)
-                    .ifPresent(register -> register.connectionNumber = Math.max(register.connectionNumber, number));
+            raiseRegister(session.key, lease);
         }
+    }
+
+    private void raiseRegister(ExchangeState.Key key, Lease lease) {
+        long expiryMs = lease.expiryMs == 0 ? 0 : state.nowMs + lease.expiryMs - state.steadyMs;
+        long number = new ListenKeyRegister(lease.generation, expiryMs).encodeNumber();
+        findRegister(key).ifPresent(register -> register.connectionNumber = Math.max(register.connectionNumber, number));
     }
 
     private Optional<Session> findRegister(ExchangeState.Key key) {

@@ -145,7 +145,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 case SetDeadManSwitchDecoder command -> timers.setDeadManSwitch(authorizeTrading(key), command);
                 case UpdateListenKeyDecoder command -> {
                     require(ScopesDecoder.read(key.scopes()), ResultCode.NOT_PERMITTED);
-                    yield sessions.listenKeys.updateListenKey(key, command.action());
+                    yield sessions.listenKeys.updateListenKey(session, command.action());
                 }
                 case WithdrawDecoder command -> {
                     require(ScopesDecoder.withdraw(key.scopes()), ResultCode.NOT_PERMITTED);
