@@ -187,6 +187,28 @@ test("names each mistake and changes nothing", async () => {
   assert.deepEqual(await listOpenPrices(maker), []);
 });
 
+test("reports no success and no missing order for cancels without a majority", async () => {
+  const { id } = await maker.createOrder(SYMBOL, "limit", "buy", 1, 91);
+  const { id: otherId } = await maker.createOrder(SYMBOL, "limit", "buy", 1, 92);
+  const { servers } = JSON.parse(await deployment.run("cluster", "status", "--json"));
+  const operators = Object.keys(servers).filter((name) => name.startsWith("operator"));
+  const signalOperators = (signal) => operators.forEach((name) => process.kill(servers[name].pid, signal));
+  signalOperators("SIGSTOP");
+  try {
+    // The outcome is unknown until the gateway has noticed the outage.
+    await waitUntil("the batch is refused", () =>
+      maker.cancelOrders([id, otherId], SYMBOL).then(
+        (orders) => assert.fail(`cancelOrders returned orders=${JSON.stringify(orders)}`),
+        (error) => hasCode(-1008)(error) || assert.ok(error instanceof ccxt.RequestTimeout, error),
+      ),
+    );
+  } finally {
+    signalOperators("SIGCONT");
+  }
+  await Promise.all(clients.map(waitForLogin));
+  await maker.cancelAllOrders(SYMBOL);
+});
+
 test("keeps watching the book, trades and orders through a leader kill and an upgrade", async () => {
   const failures = [];
   const [closedOrderIds, tradeIds] = [new Set(), new Set()];

@@ -219,8 +219,8 @@ public final class OrderEndpoints {
                 .toList();
         return Futures.collectAll(checkedItems)
                 .handle((_, _) -> true)
-                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectBatch(
-                        checkedItems.stream().map(checked -> checked.thenCompose(Supplier::get)))));
+                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectCancels(
+                        checkedItems.stream().map(checked -> checked.thenCompose(Supplier::get)).toList())));
     }
 
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {

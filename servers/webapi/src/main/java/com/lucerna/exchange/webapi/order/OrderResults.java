@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.order;
 
+import java.util.List;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
@@ -62,6 +63,21 @@ public final class OrderResults {
                     }
                     return list;
                 });
+    }
+
+    /**
+     * As {@link #collectBatch}, but refuses the call if all {@code items} were refused. CCXT drops a cancel that has an error,
+     * so it would report no failure.
+     */
+    static CompletableFuture<JsonNode> collectCancels(List<CompletableFuture<JsonNode>> items) {
+        return collectBatch(items.stream())
+                .thenCompose(list -> !items.isEmpty() && items.stream().allMatch(OrderResults::isRefused)
+                        ? items.getFirst()
+                        : CompletableFuture.completedFuture(list));
+    }
+
+    private static boolean isRefused(CompletableFuture<JsonNode> item) {
+        return item.isCompletedExceptionally() && ApiException.fromFailure(item.exceptionNow()).isRefusal();
     }
 
     private static boolean isOutcomeUnknown(JsonNode item) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,19 @@ class OrderResultsTest {
     @ValueSource(ints = {ApiException.REFUSED, ApiException.UNKNOWN_ORDER})
     void listsTheErrorOfAnItemThatHadNoEffect(int code) {
         assertThat(collectBatch(code).join().findValuesAsString("code")).containsExactly(Integer.toString(code));
+    }
+
+    /** CCXT's {@code cancelOrders} drops the items that have an error, and would return normally. */
+    @ParameterizedTest
+    @ValueSource(ints = {ApiException.REFUSED, ApiException.TOO_MANY_REQUESTS})
+    void refusesABatchOfCancelsOnlyIfAllWereRefused(int code) {
+        CompletableFuture<JsonNode> item = CompletableFuture.failedFuture(new ApiException(code, "refused"));
+
+        CompletableFuture<JsonNode> batch = OrderResults.collectCancels(List.of(item, item));
+
+        assertThat(batch).isCompletedExceptionally();
+        assertThat(ApiException.fromFailure(batch.exceptionNow()).getCode()).isEqualTo(code);
+        assertThat(OrderResults.collectCancels(List.of(item, CompletableFuture.completedFuture(Json.createObject()))).join().size()).isEqualTo(2);
     }
 
     private static CompletableFuture<JsonNode> collectBatch(int secondItemCode) {
