@@ -23,6 +23,7 @@ on its host that reaches beyond the source (`LostKeyChanges`). A file of pending
 acknowledgment, and be lost with the same disk as the log.
 
 `admin revoke-key` also records each acknowledged revocation in its deployment directory (`RevocationRecords`), which `restore` reads there.
+A model tester found that those ids did not raise `first_key_id`, so a later key could get a refused id; they now do. A command that ends with an unknown outcome records nothing.
 
 **What remains.** If a program revoked the key, the registry was down and every log that holds the revocation is lost too, the surviving disks are as if it had never been made, like those after
 every other lost entry. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.

@@ -42,7 +42,7 @@ final class LostKeyChanges {
 
     /** Reads the administrator's records, the archives, and the operators from {@code firstGeneration} on. */
     KeyChanges collectChanges(Deployment deployment, int firstGeneration) {
-        revokedKeyIds.addAll(new RevocationRecords(deployment).listKeyIds());
+        new RevocationRecords(deployment).listKeyIds().forEach(keyId -> addChange(keyId, /* isRevoked= */ true));
         for (int generation : deployment.listGenerations()) {
             for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
                 DataLocation operator = DataLocation.locateOperator(deployment, generation, id);
@@ -149,10 +149,9 @@ final class LostKeyChanges {
     }
 
     private void addChange(int keyId, boolean isRevoked) {
+        maxIssuedKeyId = Math.max(maxIssuedKeyId, keyId);
         if (isRevoked) {
             revokedKeyIds.add(keyId);
-        } else {
-            maxIssuedKeyId = Math.max(maxIssuedKeyId, keyId);
         }
     }
 }

@@ -190,16 +190,29 @@ final class AdministratorCommandTest {
 
     @Test
     void keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog() {
+        int lostKeyId = 50_000;
         checkRevocationDuringARegistryOutage(
-                keyId -> CommandRun.runCommand(deployment.directory(), "admin", "revoke-key", keyId)
-                        .expectSuccess(),
+                keyId -> {
+                    exchange.administer(new AdminCommands().issueKey(lostKeyId, keyId, Set.of(Scope.READ)));
+                    revokeKeyByCommand(keyId);
+                    revokeKeyByCommand(lostKeyId);
+                },
                 this::wipeAllLogs);
+
+        assertThat(ExchangeHistory.loadHistory(deployment).firstKeyId())
+                .as("the next key id, which gateways must not refuse as revoked")
+                .isGreaterThan(lostKeyId);
     }
 
     @Test
     @ExpectedFailure(bug = "kb27", message = "the refusal of a key that was revoked during a registry outage")
     void keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog() {
         checkRevocationDuringARegistryOutage(this::revokeKeyBySdk, this::wipeAllLogs);
+    }
+
+    private void revokeKeyByCommand(int keyId) {
+        CommandRun.runCommand(deployment.directory(), "admin", "revoke-key", keyId)
+                .expectSuccess();
     }
 
     private void revokeKeyBySdk(int keyId) {
