@@ -12,3 +12,6 @@ counts for at most 1 s, so a paused process is no stall. The timeout is below th
 
 **Limits.** A loop in a query, or a blocked feed thread, is reported as the next position too; the thread dump distinguishes them. An archive's
 load of a snapshot is not sampled.
+
+**Independent test.** A model tester paused all engines for 8 s, paused a majority, and restarted all, under light load. None of 4,051 status replies reported a stall.
+A large snapshot was not tried; by the code, its load precedes the sampled work, and a replay advances the cursor.

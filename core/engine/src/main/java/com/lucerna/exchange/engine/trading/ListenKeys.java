@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.protocol.ListenKeyRegister;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.LegacyListenKeys;
@@ -11,6 +10,7 @@ import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.ListenKeyRegister;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.KeyChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.ListenKeyAction;

@@ -219,8 +219,9 @@ public final class OrderEndpoints {
                 .toList();
         return Futures.collectAll(checkedItems)
                 .handle((_, _) -> true)
-                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectCancels(
-                        checkedItems.stream().map(checked -> checked.thenCompose(Supplier::get)).toList())));
+                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectCancels(checkedItems.stream()
+                        .map(checked -> checked.thenCompose(Supplier::get))
+                        .toList())));
     }
 
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.webapi.order;
 
-import java.util.List;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
@@ -8,6 +7,7 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -77,7 +77,8 @@ public final class OrderResults {
     }
 
     private static boolean isRefused(CompletableFuture<JsonNode> item) {
-        return item.isCompletedExceptionally() && ApiException.fromFailure(item.exceptionNow()).isRefusal();
+        return item.isCompletedExceptionally()
+                && ApiException.fromFailure(item.exceptionNow()).isRefusal();
     }
 
     private static boolean isOutcomeUnknown(JsonNode item) {

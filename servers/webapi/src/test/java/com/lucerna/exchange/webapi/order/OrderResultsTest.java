@@ -2,9 +2,9 @@ package com.lucerna.exchange.webapi.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +39,10 @@ class OrderResultsTest {
 
         assertThat(batch).isCompletedExceptionally();
         assertThat(ApiException.fromFailure(batch.exceptionNow()).getCode()).isEqualTo(code);
-        assertThat(OrderResults.collectCancels(List.of(item, CompletableFuture.completedFuture(Json.createObject()))).join().size()).isEqualTo(2);
+        assertThat(OrderResults.collectCancels(List.of(item, CompletableFuture.completedFuture(Json.createObject())))
+                        .join()
+                        .size())
+                .isEqualTo(2);
     }
 
     private static CompletableFuture<JsonNode> collectBatch(int secondItemCode) {

@@ -47,9 +47,7 @@ final class ListenKeys {
     }
 
     int refreshAtLogin(Session session) {
-        return state.hasRules(RulesVersion.V5) && Limits.isWebSlot(session.slot)
-                ? refreshLease(session).generation
-                : 0;
+        return state.hasRules(RulesVersion.V5) && Limits.isWebSlot(session.slot) ? refreshLease(session).generation : 0;
     }
 
     private Lease refreshLease(Session session) {
@@ -110,7 +108,8 @@ final class ListenKeys {
     private void raiseRegister(ExchangeState.Key key, Lease lease) {
         long expiryMs = lease.expiryMs == 0 ? 0 : state.nowMs + lease.expiryMs - state.steadyMs;
         long number = new ListenKeyRegister(lease.generation, expiryMs).encodeNumber();
-        findRegister(key).ifPresent(register -> register.connectionNumber = Math.max(register.connectionNumber, number));
+        findRegister(key)
+                .ifPresent(register -> register.connectionNumber = Math.max(register.connectionNumber, number));
     }
 
     private Optional<Session> findRegister(ExchangeState.Key key) {
