@@ -32,7 +32,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [review-02-false-claim-after-recovery](bugs/review-02-false-claim-after-recovery.md) | open | A gateway's false report of the announced generation retires an operator |
 | [stall-five-operators](bugs/stall-five-operators.md) | open | With five operators, one load thread fell 40 to 49 s behind |
 | [stall-reconnect-storm](bugs/stall-reconnect-storm.md) | open | Refusals and a late answer when most clients reconnect at once |
-| [x6-silent-gateway](bugs/x6-silent-gateway.md) | limit | Cancel-on-disconnect fires up to 5 s late after a gateway's death |
+| [x6-silent-gateway](bugs/x6-silent-gateway.md) | open | Cancel-on-disconnect fires up to 5 s late after a gateway's death |
 | [clients-01](bugs/clients-01-subscribe-corrupts-watched-book.md) | fixed | Subscribe beside watchBook loses events |
 | [clients-02](bugs/clients-02-stream-confirmed-early.md) | fixed | A WebSocket stream misses its first events |
 | [clients-03](bugs/clients-03-json-null-parameter.md) | fixed | A JSON null becomes the client order id "null" |

@@ -1,6 +1,6 @@
 # x6-silent-gateway: cancel-on-disconnect fires up to 5 s late after a gateway's death
 
-State: limit. It is fixed for a gateway whose process ends while the cluster serves, and for a client that logs in late.
+State: open. It is fixed for a gateway whose process ends while the cluster serves, and for a client that logs in late.
 
 A model reviewer found that two pages of the manual disagreed. The promise was first weakened to match the code.
 
@@ -23,5 +23,5 @@ filled 1.1 s after the signal in 1 of 3 kills; a slower exit would explain that.
 cannot reconnect for 750 ms, loses its sessions. The first version also caught a gateway that closed its links itself: [third-gateway-04](third-gateway-04-running-gateway-counts-as-stopped.md).
 
 **Tests.** `CancelOnDisconnectTest`, `ShardLeaseTest` and `TimerScenarioTest.timeSinceTheExitOfAShardCountsTowardTheGracePeriod`.
-`loginElsewhereKeepsTheOrdersOnlyAfterABriefAbsence` failed without the report. The expected failure demanded a cancel 2 s after a power loss, which contradicts
-`ordersStayWhileTheGatewayOnlyPauses`; `ordersAreCancelledAGracePeriodAfterTheLeaseOfAGatewayWithoutPowerExpires` checks the documented bound instead.
+`loginElsewhereKeepsTheOrdersOnlyAfterABriefAbsence` failed without the report. `ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower` is the expected failure, and
+`ordersAreCancelledAGracePeriodAfterTheLeaseOfAGatewayWithoutPowerExpires` checks the documented bound.

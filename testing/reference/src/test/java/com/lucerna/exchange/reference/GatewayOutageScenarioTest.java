@@ -52,8 +52,10 @@ final class GatewayOutageScenarioTest extends ScenarioSupport {
         assertLiquidatedAtOnce();
     }
 
-    @Test
-    void lossOfAShardStartsNoGracePeriodWhileAnotherHasSessions() {
+    @ParameterizedTest
+    @CsvSource({"4", "5"})
+    void lossOfAShardStartsNoGracePeriodWhileAnotherHasSessions(int rulesVersion) {
+        executor.setRulesVersion(rulesVersion);
         driver.advanceTimeWithoutOutage(6_000);
         driver.executeInputs(Inputs.encodeShardLost(1));
         driver.advanceTimeWithoutOutage(6_000);

@@ -127,7 +127,8 @@ public final class OperatorLink {
 
     /** Connects when a reconnect is due, and drops a connection that has been silent for too long. */
     public void pollTimers(long nowNs) {
-        if (context.gate().isClosed()) {
+        // The control link stays open, because the leader takes the close of both links for an exit.
+        if (!isControl && context.gate().isClosed()) {
             disconnect("the watermark is not synced");
         } else if (link != null) {
             if (nowNs - lastReceiveNs > SILENCE_TIMEOUT_NS) {

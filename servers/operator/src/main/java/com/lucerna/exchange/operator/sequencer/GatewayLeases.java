@@ -2,16 +2,12 @@ package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.protocol.sbe.Admission;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs each {@link ShardLease} and the {@link ServiceLease}, and logs their expiries. Renewals add nothing to the log. */
 final class GatewayLeases {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLeases.class);
-
-    /** The log is stalled once no outstanding entry has been verified for this long. It exceeds a round trip between sites. */
-    private static final long STALL_THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private final Shard[] shards;
     private final Sequencer sequencer;
@@ -34,7 +30,7 @@ final class GatewayLeases {
      */
     void checkLeases(boolean hasRoleChanged, boolean wasReading, Admission admission, long nowNs) {
         boolean isLeading = sequencer.isAccepting() && !hasRoleChanged;
-        boolean isLogAdvancing = isLeading ? sequencer.getStallNs(nowNs) < STALL_THRESHOLD_NS : raft.hasLiveLeader();
+        boolean isLogAdvancing = isLeading ? !sequencer.isLogStalled(nowNs) : raft.hasLiveLeader();
         long elapsedNs = wasReading && isLogAdvancing ? nowNs - lastCheckNs : 0;
         lastCheckNs = nowNs;
 
@@ -51,7 +47,7 @@ final class GatewayLeases {
         }
 
         if (!isLeading) {
-            serviceLease.revokeLease(nowNs);
+            serviceLease.revokeLease(isAnyShardServing, nowNs);
         }
         boolean isAdmitting = isLeading && wasReading && admission != Admission.NONE;
         if (serviceLease.advanceTime(isAdmitting, isAnyShardServing, sequencer.getVerifiedAgeNs(nowNs), nowNs)) {

@@ -182,8 +182,10 @@ public final class Sequencer {
         isBatchRequested = true;
     }
 
-    long getStallNs(long nowNs) {
-        return appender.getStallNs(nowNs);
+    /** A log that is only slow is not stalled: orders still execute, so the leases must run. */
+    boolean isLogStalled(long nowNs) {
+        return appender.getStallNs(nowNs) > MAX_STALL_NS
+                || logSpace.getLimitingSpace().isExhausted();
     }
 
     long getVerifiedAgeNs(long nowNs) {
@@ -314,7 +316,7 @@ public final class Sequencer {
         LogSpace space = logSpace.getLimitingSpace();
         long backlogBytes = appender.getOutstandingBytes() + inputs.getQueuedBytes();
         if (backlogBytes >= settings.maxUnverifiedBytes()
-                || appender.getStallNs(nowNs) > MAX_STALL_NS
+                || isLogStalled(nowNs)
                 || space.isClosedToRequests()) {
             return Admission.NONE;
         }

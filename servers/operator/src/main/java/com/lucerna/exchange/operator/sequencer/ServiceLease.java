@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * The leader's proof that clients can send requests. Without a live lease there is an outage, whatever its cause.
@@ -11,6 +12,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  */
 final class ServiceLease {
     private static final long DURATION_NS = Sequencer.MAX_STALL_NS;
+
+    /** Covers the previous leader's lease and an election. A longer silence may be a fault of this operator's links alone. */
+    private static final long MAX_INHERITED_OUTAGE_NS = SECONDS.toNanos(2);
 
     private long renewalTimeNs;
     private long lastHeardNs;
@@ -23,10 +27,10 @@ final class ServiceLease {
         lastHeardNs = nowNs;
     }
 
-    /** Call it while this operator does not lead: a new leader does not know how the previous one ended. */
-    void revokeLease(long nowNs) {
+    /** Call it while this operator does not lead. The shards' silence counts, because a leader can end before it logs an outage. */
+    void revokeLease(boolean isHeard, long nowNs) {
         isLive = false;
-        renewalTimeNs = nowNs;
+        renewalTimeNs = isHeard ? nowNs : nowNs - Math.min(nowNs - renewalTimeNs, MAX_INHERITED_OUTAGE_NS);
     }
 
     /**
@@ -56,7 +60,7 @@ final class ServiceLease {
         return isBatchDue;
     }
 
-    /** Returns 0 while the lease is live, and otherwise the time since its last renewal or the election, at least 1. */
+    /** Returns 0 while the lease is live, and otherwise the time since clients were last served, at least 1. */
     long getOutageMs(long nowNs) {
         return isLive ? 0 : Math.max(1, NANOSECONDS.toMillis(nowNs - renewalTimeNs));
     }

@@ -156,6 +156,19 @@ class ShardLossTest {
     }
 
     @Test
+    void timeInWhichTheLogIsFullDoesNotExpireALease() {
+        long freeBytes = fixture.logFreeBytes;
+        runWithSilentShard(OperatorRole.LEADER, 1_000);
+        fixture.logFreeBytes = 0;
+        runWithSilentShard(OperatorRole.LEADER, 6_000);
+        fixture.logFreeBytes = freeBytes;
+        runWithSilentShard(OperatorRole.LEADER, 3_000);
+        assertThat(isLossLogged).isFalse();
+        runWithSilentShard(OperatorRole.LEADER, 1_100);
+        assertThat(isLossLogged).isTrue();
+    }
+
+    @Test
     void renewalsAddNothingToTheLogOfAnIdleExchange() {
         runWithHeardShard(OperatorRole.LEADER, 1_000, /* isVerifying= */ true);
         batchCount = 0;

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -45,7 +47,11 @@ class CancelOnDisconnectTest {
     }
 
     private static void assertFillCount(int expectedCount, Consumer<Simulation> script) {
-        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+        assertFillCount(RulesVersion.CURRENT, expectedCount, script);
+    }
+
+    private static void assertFillCount(int rulesVersion, int expectedCount, Consumer<Simulation> script) {
+        assertPassesUntraced(createShape(2_000, 16 << 20), rulesVersion, simulation -> {
             simulation.waitUntilHealthy();
             simulation.workload.sendOrders(MAKER_INDEX, new OrderRequest().setLimit(1, Side.BUY, 10_000, 1), 1);
             simulation.runForMs(100);
@@ -156,6 +162,23 @@ class CancelOnDisconnectTest {
         });
     }
 
+    /** To the operators this looks like the pause above. */
+    @Test
+    @ExpectedFailure(bug = "x6-silent-gateway", message = "the taker's fills against the maker's bid")
+    void ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower() {
+        assertFillCount(0, simulation -> sellAfterGatewayFault(simulation, GatewayServer::cutPower, 2_000));
+    }
+
+    /** Before rules version 4, the grace period starts only when the lease expires. */
+    @ParameterizedTest(name = "rulesVersion={0} delayMs={1}")
+    @CsvSource({"3, 1450, 1", "3, 1610, 0", "4, 700, 1", "4, 860, 0"})
+    void killedGatewayLosesItsSessionsUnderEarlierRules(int rulesVersion, int delayMs, int expectedFillCount) {
+        assertFillCount(
+                rulesVersion,
+                expectedFillCount,
+                simulation -> sellAfterGatewayFault(simulation, GatewayServer::kill, delayMs));
+    }
+
     /** To the operators a power loss looks like a pause, so the grace period starts when the lease expires. */
     @Test
     void ordersAreCancelledAGracePeriodAfterTheLeaseOfAGatewayWithoutPowerExpires() {
@@ -200,6 +223,45 @@ class CancelOnDisconnectTest {
             gatewayRepairs.forEach(Runnable::run);
             simulation.runForMs(7_000);
             sendTakerOrder(simulation);
+        });
+    }
+
+    /** The leader gets no probe reply between the start of the stall and the close of the order link. */
+    @ParameterizedTest(name = "pauseMs={0}")
+    @ValueSource(ints = {900, 1_300})
+    void ordersStayIfTheOperatorsPauseWhileTheGatewaysDiskStalls(int pauseMs) {
+        assertFillCount(1, simulation -> {
+            detachMaker(simulation);
+            Runnable repair = getMakerGateway(simulation).stallDisk();
+            simulation.workload.sendOrders(TAKER_INDEX, new OrderRequest().setLimit(1, Side.SELL, 10_010, 1), 1);
+            simulation.runForMs(100);
+            Runnable resume = injectOnAll(simulation, OperatorServer::pause);
+            simulation.runForMs(pauseMs);
+            resume.run();
+            simulation.runForMs(2_000);
+            sendTakerOrder(simulation);
+            simulation.runForMs(50);
+            repair.run();
+        });
+    }
+
+    /** Orders still execute at this sync duration, so the lease must run at full speed. */
+    @ParameterizedTest(name = "isPowerCut={0}")
+    @CsvSource({"false, 860", "true, 5860"})
+    void slowLogDoesNotDelayTheCancel(boolean isPowerCut, int delayMs) {
+        assertFillCount(0, simulation -> {
+            detachMaker(simulation);
+            Runnable repairDisks = injectOnAll(simulation, operator -> operator.slowDisks(300, 0));
+            GatewayServer gateway = getMakerGateway(simulation);
+            Runnable restart = isPowerCut ? gateway.cutPower() : gateway.kill();
+            for (int elapsedMs = 0; elapsedMs < delayMs; elapsedMs += 20) {
+                simulation.workload.sendOrders(TAKER_INDEX, new OrderRequest().setLimit(1, Side.SELL, 10_010, 1), 1);
+                simulation.runForMs(20);
+            }
+            sendTakerOrder(simulation);
+            repairDisks.run();
+            simulation.runForMs(50);
+            restart.run();
         });
     }
 }

@@ -51,6 +51,22 @@ class OutageGraceTest {
         });
     }
 
+    /** {@code offsetMs} moves the outage against the idle batches, one of which the leader logs before it notices. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 170, 340})
+    void outageCountsFromItsStartIfTheLeaderIsKilledBeforeItNotices(int offsetMs) {
+        assertStartsGracePeriod(simulation -> {
+            simulation.runForMs(offsetMs);
+            List<Runnable> resumptions =
+                    simulation.gateways.stream().map(GatewayServer::pause).toList();
+            simulation.runForMs(550);
+            requireNonNull(simulation.getActiveCluster().findLeader()).kill().run();
+            simulation.runForMs(4_550);
+            resumptions.forEach(Runnable::run);
+            simulation.runForMs(2_000);
+        });
+    }
+
     private static Runnable stallGatewayDisks(Simulation simulation) {
         return FaultInjector.combineActions(
                 simulation.gateways.stream().map(GatewayServer::stallDisk).toList());

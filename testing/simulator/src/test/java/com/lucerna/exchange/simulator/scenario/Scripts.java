@@ -43,7 +43,11 @@ final class Scripts {
 
     /** Runs the current rules without a trace, so that a failed assertion of {@code script} keeps its own message. */
     static void assertPassesUntraced(Shape shape, Consumer<Simulation> script) {
-        RunResult result = Simulation.runScript(1, shape, RulesVersion.CURRENT, PlantedBug.NONE, null, script);
+        assertPassesUntraced(shape, RulesVersion.CURRENT, script);
+    }
+
+    static void assertPassesUntraced(Shape shape, int rulesVersion, Consumer<Simulation> script) {
+        RunResult result = Simulation.runScript(1, shape, rulesVersion, PlantedBug.NONE, null, script);
         assertThat(result.violations()).isEmpty();
     }
 
