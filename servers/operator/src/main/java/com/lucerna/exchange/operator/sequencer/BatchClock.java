@@ -31,6 +31,7 @@ final class BatchClock {
     private int rulesVersion;
     private long timeMs;
     private long steadyMs;
+    private long loggedSteadyMs;
     private long loggedLatestOffsetMs;
     private long loggedSteadyOffsetMs;
 
@@ -113,6 +114,15 @@ final class BatchClock {
         return timeMs;
     }
 
+    /** Returns how long before the last {@link #tryAdvanceTime} the log advanced, or 0 if it is empty. */
+    long getLogGapMs(ClusterState state) {
+        if (rulesVersion < RulesVersion.V5) {
+            return state.getTimeMs() == 0 ? 0 : timeMs - state.getTimeMs();
+        }
+        long previousSteadyMs = Math.max(loggedSteadyMs, executedTimes.steadyMs);
+        return previousSteadyMs == 0 ? 0 : steadyMs - previousSteadyMs;
+    }
+
     /** Writes the inputs with which a batch must begin. */
     void encodeInputs(MessageListWriter inputs) {
         if (rulesVersion >= RulesVersion.V5) {
@@ -127,6 +137,7 @@ final class BatchClock {
 
     /** Must follow the appending of those inputs. */
     void recordAppend() {
+        loggedSteadyMs = steadyMs;
         loggedLatestOffsetMs = clock.getLatestOffsetMs();
         loggedSteadyOffsetMs = steadyMs - timeMs;
     }

@@ -32,9 +32,9 @@ final class DisconnectBarrier {
     private long deadlineNs;
     private long openTimeMs;
 
-    /** Returns whether an entry at {@code timeMs} may follow one at {@code previousTimeMs} now. */
-    boolean tryPass(long previousTimeMs, long timeMs) {
-        if (previousTimeMs == 0 || timeMs - previousTimeMs <= MAX_LOG_GAP_MS) {
+    /** Returns whether an entry at {@code timeMs} may be appended now, {@code logGapMs} after the previous one. */
+    boolean tryPass(long logGapMs, long timeMs) {
+        if (logGapMs <= MAX_LOG_GAP_MS) {
             phase = Phase.IDLE;
             return true;
         }

@@ -207,7 +207,7 @@ public final class Sequencer {
             return 0;
         }
         long timeMs = clock.getTimeMs();
-        if (state.getRulesVersion() >= RulesVersion.V4 && !disconnectBarrier.tryPass(state.getTimeMs(), timeMs)) {
+        if (state.getRulesVersion() >= RulesVersion.V4 && !disconnectBarrier.tryPass(clock.getLogGapMs(state), timeMs)) {
             return 0;
         }
         if (isEpochEndDue(state, timeMs) && !epochEnder.postponeEpochEnd(timeMs)) {

@@ -78,14 +78,33 @@ class CancelOnDisconnectTest {
             simulation.runForMs(500);
             detachMaker(simulation).close();
             simulation.runForMs(2_000);
-            Runnable resumeGateway = getMakerGateway(simulation).pause();
-            endOutage.run();
-            simulation.waitUntil("a leader", () -> simulation.getActiveCluster().findLeader() != null);
-            simulation.runForMs(20);
-            sendTakerOrder(simulation);
-            simulation.runForMs(60);
-            resumeGateway.run();
+            sellBeforeTheDisconnectArrives(simulation, endOutage);
         });
+    }
+
+    /** After a step back, log time runs at half speed, so it advances by less than 1 s in this outage. */
+    @Test
+    void takerDoesNotOvertakeADisconnectWhileLogTimeIsAheadOfTheClocks() {
+        assertFillCount(0, simulation -> {
+            simulation.getActiveCluster().listHosts().forEach(host -> host.setClockOffsetMs(-10_000));
+            simulation.runForMs(6_000);
+            Runnable endOutage = injectOnAll(simulation, OperatorServer::pause);
+            simulation.runForMs(10);
+            detachMaker(simulation).close();
+            simulation.runForMs(1_800);
+            simulation.environment.fabric().resetConnections(getMakerGateway(simulation).getHost(), _ -> true);
+            sellBeforeTheDisconnectArrives(simulation, endOutage);
+        });
+    }
+
+    private static void sellBeforeTheDisconnectArrives(Simulation simulation, Runnable endOutage) {
+        Runnable resumeGateway = getMakerGateway(simulation).pause();
+        endOutage.run();
+        simulation.waitUntil("a leader", () -> simulation.getActiveCluster().findLeader() != null);
+        simulation.runForMs(20);
+        sendTakerOrder(simulation);
+        simulation.runForMs(60);
+        resumeGateway.run();
     }
 
     @Test
