@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The sessions of one thread are logged in at gateway "a", which then reaches no leader. */
@@ -26,23 +25,23 @@ final class GatewaySearchTest {
     private final SessionGroup group =
             new SessionGroup(network, () -> TimeUnit.MILLISECONDS.toNanos(nowMs), () -> nowMs, new SplittableRandom(1));
 
-    @BeforeEach
-    void connectSessions() {
+    private void connectSessions(int sessionCount, boolean cancelOnDisconnect) {
         List<InetSocketAddress> gateways = Stream.of("a", "b")
                 .map(host -> InetSocketAddress.createUnresolved(host, 1))
                 .toList();
-        for (int keyId = 1; keyId <= SESSION_COUNT; keyId++) {
+        for (int keyId = 1; keyId <= sessionCount; keyId++) {
             group.createSession(
-                            SessionOptions.createDefault(gateways, new ApiKey(keyId, "secret")),
+                            SessionOptions.createDefault(gateways, new ApiKey(keyId, "secret")).withCancelOnDisconnect(cancelOnDisconnect),
                             new SessionListener() {})
                     .connect();
         }
         answerLogins(LoginStatus.ACCEPTED);
-        assertThat(network.links).hasSize(SESSION_COUNT);
+        assertThat(network.links).hasSize(sessionCount);
     }
 
     @Test
     void oneSessionIn100MsProbesAnUnavailableGatewayAndAllMoveOnceItServes() {
+        connectSessions(SESSION_COUNT, /* cancelOnDisconnect= */ false);
         cutOffSessions(0, 150, LoginStatus.UNAVAILABLE);
         assertThat(network.links).hasSize(SESSION_COUNT + 2);
 
@@ -52,6 +51,18 @@ final class GatewaySearchTest {
                 .filteredOn(
                         link -> link.isOpen() && link.address.getHostString().equals("b"))
                 .hasSize(SESSION_COUNT - 150);
+    }
+
+    /** A failed login may have executed, and then the grace period of 750 ms runs without the session's knowledge. */
+    @Test
+    void sessionWithCancelOnDisconnectRepeatsItsLoginWithinEachGracePeriod() {
+        connectSessions(1, /* cancelOnDisconnect= */ true);
+        for (int noticeCount = 1; noticeCount <= 20; noticeCount++) {
+            cutOffSessions(0, 1, LoginStatus.UNAVAILABLE);
+            assertThat(network.links).hasSize(1 + noticeCount);
+            group.doWork();
+            nowMs += 499;
+        }
     }
 
     /** Notifies one session in each millisecond. */

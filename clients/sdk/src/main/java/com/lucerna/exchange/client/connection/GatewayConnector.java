@@ -37,8 +37,6 @@ public final class GatewayConnector implements LinkListener {
     private static final int MIN_SEARCH_INTERVAL_MS = 250;
     private static final int MAX_SEARCH_INTERVAL_MS = 16_000;
 
-    /** With cancel-on-disconnect, a session must leave within the 5 s after which a leader ends those of a silent gateway. */
-    private static final int MAX_URGENT_SEARCH_INTERVAL_MS = 500;
     /** A TLS handshake may queue behind thousands of others, so it gets longer than a reply does. */
     private static final int CONNECT_TIMEOUT_FACTOR = 2;
     /** Each timeout doubles the next one: abandoning queued handshakes in a login storm only lengthens the queue. */
@@ -167,7 +165,8 @@ public final class GatewayConnector implements LinkListener {
 
     /**
      * Tries one other gateway, because this one reaches no leader. If the majority is lost every gateway refuses the login,
-     * so the session stays, and the interval between its attempts doubles.
+     * so the session stays, and the interval between its attempts doubles. With cancel-on-disconnect it stays below the default
+     * grace period, which a failed login starts if it has executed.
      */
     public void handleCutOff() {
         isGatewayCutOff = true;
@@ -175,9 +174,9 @@ public final class GatewayConnector implements LinkListener {
             return;
         }
         nextSearchMs = context.getNowMs() + context.random.nextInt(searchIntervalMs, 2 * searchIntervalMs);
-        searchIntervalMs = Math.min(
-                2 * searchIntervalMs,
-                options.cancelOnDisconnect() ? MAX_URGENT_SEARCH_INTERVAL_MS : MAX_SEARCH_INTERVAL_MS);
+        if (!options.cancelOnDisconnect()) {
+            searchIntervalMs = Math.min(2 * searchIntervalMs, MAX_SEARCH_INTERVAL_MS);
+        }
         int targetIndex =
                 (orderIndex + 1 + Math.floorMod(searchCount++, gatewayOrder.size() - 1)) % gatewayOrder.size();
         if (context.unavailableGateways.tryStartSearch(getAddress(targetIndex), context.getNowMs())) {
