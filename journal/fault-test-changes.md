@@ -268,3 +268,16 @@ A model that wrote none of these changes read them, and ran [mutants](release-ru
 | `GatewayDiskTest` keeps its limit of 10 ms only with an operator down | **Weaker**, and repaired. No test had an operator that runs but does not sync. `UnsyncedReleaseTest` now requires 10 ms for results and events with each operator's disk stalled. With all disks working, 100 ms is the intended limit |
 | `CatchUpTargetTest` reads its count 100 ms later | As strict. No client trades meanwhile, so only a replay reaches 3,000 requests |
 | `LeadershipMonitor` waits a second timeout, so that `PartialFailureTest` passes | A fix of the product, and the test is unchanged. The wait applies only while the successor would lose. It had no test of its own; `ElectionTest` now fails without it |
+
+## Gateway leases
+
+An independent model tester read these changes. Its verdicts are model-labelled, and the repairs are its own.
+
+| Change | Verdict |
+| --- | --- |
+| The expected failure `ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower` became a bound of 5.86 s | **Weaker**, and restored beside that bound. It does not contradict `ordersStayWhileTheGatewayOnlyPauses`: the kernel of a paused process still acknowledges TCP segments. What no operator can tell from a power loss is a partition or a frozen machine |
+| `ShardExitDetectorTest` became `ShardLeaseTest` | As strict: the same cases and values, and one more |
+| `ShardLossTest` expects `TimedShardLostInput`, and requests the batches that it inspects | As strict about outages. **Weaker** for rules 3, since it no longer saw a `ShardLostInput`. `killedGatewayLosesItsSessionsUnderEarlierRules` now bounds the cancel from both sides |
+| `GatewayOutageScenarioTest` supplies `OutageInput` under rules 5 | As strict with `OutageGraceTest`, except that the case in which another shard has sessions no longer ran under rules 4. It does again |
+| `ClockDifferentialTest` dates disconnects in steady time | Right: that is the field's meaning under rules 5. Seeds and assertions are the same |
+| `RandomHistory` draws `AbsenceInput` | As strict: it replaces a small share of the logins, and no check changed |

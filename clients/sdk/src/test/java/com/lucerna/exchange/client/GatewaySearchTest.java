@@ -31,7 +31,8 @@ final class GatewaySearchTest {
                 .toList();
         for (int keyId = 1; keyId <= sessionCount; keyId++) {
             group.createSession(
-                            SessionOptions.createDefault(gateways, new ApiKey(keyId, "secret")).withCancelOnDisconnect(cancelOnDisconnect),
+                            SessionOptions.createDefault(gateways, new ApiKey(keyId, "secret"))
+                                    .withCancelOnDisconnect(cancelOnDisconnect),
                             new SessionListener() {})
                     .connect();
         }

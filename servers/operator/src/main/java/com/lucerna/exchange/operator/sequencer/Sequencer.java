@@ -207,7 +207,8 @@ public final class Sequencer {
             return 0;
         }
         long timeMs = clock.getTimeMs();
-        if (state.getRulesVersion() >= RulesVersion.V4 && !disconnectBarrier.tryPass(clock.getLogGapMs(state), timeMs)) {
+        if (state.getRulesVersion() >= RulesVersion.V4
+                && !disconnectBarrier.tryPass(clock.getLogGapMs(state), timeMs)) {
             return 0;
         }
         if (isEpochEndDue(state, timeMs) && !epochEnder.postponeEpochEnd(timeMs)) {
@@ -315,9 +316,7 @@ public final class Sequencer {
         }
         LogSpace space = logSpace.getLimitingSpace();
         long backlogBytes = appender.getOutstandingBytes() + inputs.getQueuedBytes();
-        if (backlogBytes >= settings.maxUnverifiedBytes()
-                || isLogStalled(nowNs)
-                || space.isClosedToRequests()) {
+        if (backlogBytes >= settings.maxUnverifiedBytes() || isLogStalled(nowNs) || space.isClosedToRequests()) {
             return Admission.NONE;
         }
         return backlogBytes >= settings.maxUnverifiedBytes() / 4

@@ -92,7 +92,10 @@ class CancelOnDisconnectTest {
             simulation.runForMs(10);
             detachMaker(simulation).close();
             simulation.runForMs(1_800);
-            simulation.environment.fabric().resetConnections(getMakerGateway(simulation).getHost(), _ -> true);
+            simulation
+                    .environment
+                    .fabric()
+                    .resetConnections(getMakerGateway(simulation).getHost(), _ -> true);
             sellBeforeTheDisconnectArrives(simulation, endOutage);
         });
     }
