@@ -281,3 +281,16 @@ An independent model tester read these changes. Its verdicts are model-labelled,
 | `GatewayOutageScenarioTest` supplies `OutageInput` under rules 5 | As strict with `OutageGraceTest`, except that the case in which another shard has sessions no longer ran under rules 4. It does again |
 | `ClockDifferentialTest` dates disconnects in steady time | Right: that is the field's meaning under rules 5. Seeds and assertions are the same |
 | `RandomHistory` draws `AbsenceInput` | As strict: it replaces a small share of the logins, and no check changed |
+
+## Web clients and tools
+
+A model that wrote none of these changes read them. Its verdicts are model-labelled.
+
+| Change | Verdict |
+| --- | --- |
+| `OrderResultsTest`, `HttpPipelineTest`, `WebApiTest`, the audit's `is_unknown` | As strict: they accept the same outcomes, under their new statuses |
+| `TickerTest` | Stricter: an expected failure passes, and the complete volume must follow |
+| `SeparateHostsTest` allows a warning about huge pages | As strict: that warning is new |
+| `StatementSecretBackupTest` lost its expected failure for an old backup | A wrong test, since that restore would contradict a checkpoint. `BackupRunbookTest` requires the refusal, and the restore with an archive. Its other cases follow a renamed heading and a renumbered block |
+| The console's scenario repeats `upgrade retire`, after a new restart of both clusters | Weaker in itself, but `SeparateHostsTest` still requires the first attempt to succeed. The console's assertions are unchanged |
+| Binance's SDK has its default retries, and still a timeout of 60 s | Stricter. With the default of 1 s it would be a timed test, so no test covers that timeout |
