@@ -77,3 +77,22 @@ Reading the first shard's counts without a loop gained nothing, and neither did 
 | An idle account | 1,280 bytes | 128 bytes |
 
 The engine's main code gained 2,314 lines and lost 857.
+
+## An independent test
+
+A model that wrote none of this ran a real cluster with 2,048 markets, in each of which accounts 67,108,863 and 16,777,221 had a position.
+It used CCXT, the console, the archive, and the SDK and gateway of b9a7f895, through an upgrade, a bankruptcy, a restart and a claim.
+The differential tests also ran once with an idle check in every scan, and no idle account had a position, order, debt, claim or held gain.
+
+| Find | Outcome |
+| --- | --- |
+| Only 2^22 accounts can withdraw, but any could deposit | The registry refuses a first deposit beyond that count. Lifting the limit needs another way to submit leaves: 2^26 are 805 MB, and the servers have heaps of 2 GiB |
+| More than 2^29 position records threw an exception | Positions and dead-man switches have a limit. The number of records could not decide, since it depends on sweeps and restores |
+| A deleveraging queue stopped the sweep of its market | Queues hold account ids, so the sweep has no exception |
+| The gateways admit dead-man switches at any size of the state, now 2,049 for an account | Under memory pressure a new switch for one market needs an open order there |
+| `bookTicker` without a symbol exceeded the 1,024 pending reads of the public session. All 91 calls failed, and so did 85 of 180 `premiumIndex` calls beside them | It reads in paced groups. None of 13 and 355 failed, and a list takes 0.4 s |
+| A gap in the archive queried every id up to the highest | It visits the accounts that exist |
+
+Left as they are: due funding passes over all markets once for each due time, and price levels are reserved for 2^20 accounts only.
+A routine slice visits 43 accounts with one position, where it visited 128. `premiumIndex` and `positionRisk` read all markets even for one symbol, and took 15 ms.
+A gateway loads its tickers at 10 ms for each market, so it refuses the list of all tickers for at least 20 s after its start.

@@ -242,6 +242,21 @@ An independent model tester compared these tests with b9a7f895. The repairs are 
 | `DifferentialTest` requires fewer reasons | As strict: `StopRemainderScenarioTest` has the two that are left out, and rules 5 do not emit `TRIGGER_REJECTED` |
 | `DeferredTriggerDifferentialTest`, `WebApiTest`, `ExportCommandTest` | Stricter |
 
+## Larger limits and idle accounts
+
+A model that wrote none of these changes read them. Its verdicts are model-labelled.
+
+| Change | Verdict |
+| --- | --- |
+| `createIdleAccounts` became `createScannedAccounts` in eight classes | As strict: the counts stay, and the accounts still lengthen each scan |
+| `BoundedWorkTest` expects 238 routine batches in place of 40 | As exact, but it records a slower routine scan; see [the limits](engine-limits.md#the-scan). The urgent scan still takes 5 |
+| `ExtremeValueFuzzTest` lists its markets in ascending order | As strict: version 5 rejects the other order, and the drawn values are the same |
+| `RandomHistory` skips a return to earlier rules when ids are too large | Nearly as strict: `DifferentialTest` skipped 8 of 1,449 draws of an earlier version |
+| `HighestIdTest`, `BoundaryTest`, `SparseIdMemoryTest`, `LedgerTest` | Stricter: the limits of both versions, tighter bounds, or a new case |
+| `AdministrationTest` | As strict, at the new limit |
+| `RegistryServerTest` registers 2^22 leaves, as before | **Weaker**: it had shown that every account with money can be paid. A new case of `LedgerTest` restores that |
+| `StateMemoryTest` failed, since accounts became smaller | The reviewer's own repair spaces the ids, and keeps the counts and assertions |
+
 ## Outage prices and the insurance cap
 
 A model that wrote none of these changes read them. Its verdicts are model-labelled, and the repairs are its own.
