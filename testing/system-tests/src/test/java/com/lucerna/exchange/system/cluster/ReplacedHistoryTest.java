@@ -78,7 +78,7 @@ final class ReplacedHistoryTest extends RunbookFixture {
         exchange.listFollowers(leader).forEach(cluster::killNode);
         cluster.killNode(leader);
         Node.listGateways(exchange.getDeployment()).forEach(cluster::killNode);
-        runbooks.setVariable("BACKUP", leader.getName()).runBlock("Backup and restore", 1);
+        runbooks.setVariable("BACKUP", leader.getName()).runBlock("Backup and restore", 2);
     }
 
     private static void assertHistoryReplaced(Throwable failure) {
