@@ -185,6 +185,29 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void stopFillsInPartAtAReopeningAfterTheGracePeriod() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
+        finishGracePeriod(98);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        assertStopFillsInTwoParts();
+    }
+
+    @Test
+    void stopFillsInPartAtTheFirstPriceAfterTheGracePeriod() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+        driver.advanceTimeWithoutOutage(31_000);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        reportPrice(1, 98);
+
+        assertStopFillsInTwoParts();
+    }
+
+    @Test
     void partialFillIsDeferredAgainInAnOutageAfterTheMarkRecovered() {
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();

@@ -79,6 +79,7 @@ final class ArchivePinModel {
     private final BitSet countedEntries = new BitSet();
 
     private List<Operator> operators = createOperators();
+    private boolean hasDeclaration;
     private final List<Operator> retiredOperators = new ArrayList<>();
     private ClusterState loggedState = ArchivePinTest.logProgress(new ArchivePin());
     private int lastPosition = 1;
@@ -202,6 +203,7 @@ final class ArchivePinModel {
         if (allowsDeclarations && operator.pin != null) {
             sampleState(operator.pin);
             operator.pin.declareArchivesLost();
+            hasDeclaration = true;
             storeWatermark(operator, operator.pin);
         }
     }
@@ -315,6 +317,7 @@ final class ArchivePinModel {
         operator.basePosition = Math.max(operator.basePosition, position);
         storeWatermark(operator, pin);
         if (isLost(pin)) {
+            assertThat(hasDeclaration).as("mode=LOST requires a declaration").isTrue();
             declaredPosition = Math.max(declaredPosition, position);
             return;
         }
@@ -342,6 +345,7 @@ final class ArchivePinModel {
         archive.volume.set(findHeldPosition() + 1, lastPosition + 1);
         sampleState(operators.getFirst().pin);
         operators.getFirst().pin.declareArchivesLost();
+        hasDeclaration = true;
         assertPrunesBehind(archive);
     }
 

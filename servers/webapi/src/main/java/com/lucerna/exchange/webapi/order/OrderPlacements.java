@@ -139,7 +139,7 @@ final class OrderPlacements {
                         .thenApply(known ->
                                 known.or(() -> Optional.of(order.order().withResult(result))));
             case NO -> CompletableFuture.completedFuture(Optional.empty());
-            default -> readEqualOrder(account, order, result.orderId());
+            default -> matchOriginal(account.session.readOrder(result.orderId(), ""), order);
         };
         return original.thenApply(known -> new Placement(
                 known.orElseThrow(() -> new ApiException(
@@ -150,9 +150,9 @@ final class OrderPlacements {
     }
 
     /** The engine has no request of an order from before rules version 5 or from over 10 minutes ago, so its present terms decide. */
-    private static CompletableFuture<Optional<OrderState>> readEqualOrder(
-            WebAccount account, NewOrder order, long orderId) {
-        return account.session.readOrder(orderId, "").handle((known, failure) -> {
+    static CompletableFuture<Optional<OrderState>> matchOriginal(
+            CompletableFuture<Optional<OrderState>> read, NewOrder order) {
+        return read.handle((known, failure) -> {
             if (failure == null) {
                 return known.filter(state -> isSameRequest(state, order.order()));
             }

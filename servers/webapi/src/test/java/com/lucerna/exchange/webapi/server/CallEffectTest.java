@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call does what it says or is an error, and the calls of one connection take effect in order. */
@@ -127,7 +129,7 @@ class CallEffectTest {
     void cancelsAnOrderWhoseReadIsRateLimited() throws IOException {
         sendCall("POST", "v1/order", ORDER + "here");
         orders.addOrder(1, "elsewhere", 5, 0);
-        fixture.shard.isReadRateLimited = true;
+        fixture.shard.readRefusal = RefusalReason.RATE_LIMITED;
 
         assertThat(sendCall("DELETE", "v1/order", "symbol=M1&orderId=2").status())
                 .isEqualTo(200);
@@ -204,10 +206,27 @@ class CallEffectTest {
         assertThat(orders.effects).containsExactly("place a");
     }
 
-    @Test
-    void reportsNoFailureForARetryWhoseReadIsRefused() throws IOException {
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "NULL_VAL|SBE_UNKNOWN")
+    void answersARetryFromALateResultIfItsReadIsRefused(RefusalReason refusal) throws IOException {
+        fixture.shard.isOutcomeUnknown = true;
+        fixture.shard.hasLateResults = true;
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
+        fixture.shard.isOutcomeUnknown = false;
+        // The reply to this read follows the late result on the link.
+        assertThat(sendCall("GET", "v1/order", "symbol=M1&orderId=1").status()).isEqualTo(200);
+        fixture.shard.readRefusal = refusal;
+
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().toString())
+                .contains("\"orderId\":1,", "\"isRetry\":true");
+        assertThat(orders.effects).containsExactly("place a");
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "NULL_VAL|SBE_UNKNOWN")
+    void reportsNoFailureForARetryWhoseReadIsRefused(RefusalReason refusal) throws IOException {
         sendCall("POST", "v1/order", ORDER + "a");
-        fixture.shard.isReadRateLimited = true;
+        fixture.shard.readRefusal = refusal;
 
         assertThat(sendCall("POST", "v1/order", ORDER + "a").body().path("code").asInt(0))
                 .isEqualTo(rulesVersion < 5 ? ApiException.OUTCOME_UNKNOWN : 0);

@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.webapi.call.ApiException;
 import org.junit.jupiter.api.AutoClose;
@@ -39,7 +40,7 @@ class OrderTargetTest {
     void checksTheMarketOfAnOrderWhoseReadFails() throws Exception {
         sendCall("POST", "v1/order", ORDER + "here");
         orders.addOrder(1, "elsewhere", 5, 0);
-        fixture.shard.isReadRateLimited = true;
+        fixture.shard.readRefusal = RefusalReason.RATE_LIMITED;
 
         sendCall("DELETE", "v1/order", "symbol=M2&orderId=2");
 
@@ -117,7 +118,7 @@ class OrderTargetTest {
     @Test
     void reportsAnAmendAsASuccessWhenItsReadFails() throws Exception {
         sendCall("POST", "v1/order", ORDER + "a");
-        fixture.shard.isReadRateLimited = true;
+        fixture.shard.readRefusal = RefusalReason.RATE_LIMITED;
 
         assertThat(sendCall("PUT", "v1/order", AMEND + "M2&orderId=1").getCode())
                 .isEqualTo(ApiException.BAD_PARAMETER);

@@ -55,6 +55,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
@@ -78,11 +79,14 @@ final class ScriptedShard implements LinkListener {
     volatile boolean isCutOff;
     volatile boolean isOutcomeUnknown;
 
+    /** Whether a request executes after its outcome was reported as unknown. */
+    volatile boolean hasLateResults;
+
     /** Whether each read finds a new event, which no feed delivers. */
     volatile boolean isFeedFrozen;
 
     volatile boolean hasReadScope = true;
-    volatile boolean isReadRateLimited;
+    volatile @Nullable RefusalReason readRefusal;
     volatile int marketCount = 2;
 
     /** The most frames that were delayed at one time. */
@@ -266,7 +270,9 @@ final class ScriptedShard implements LinkListener {
                     writer.begin(new OutcomeUnknownEncoder())
                             .firstSequence(requestSequence)
                             .count(1));
-            return;
+            if (!hasLateResults) {
+                return;
+            }
         }
         for (int offset = requests.limit() + RequestsDecoder.commandsHeaderLength();
                 offset < frame.capacity();
@@ -282,8 +288,8 @@ final class ScriptedShard implements LinkListener {
             sendReadReply(link, read, replyWriter.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED));
             return;
         }
-        if (isCutOff || isReadRateLimited) {
-            RefusalReason reason = isCutOff ? RefusalReason.NO_MAJORITY : RefusalReason.RATE_LIMITED;
+        RefusalReason reason = isCutOff ? RefusalReason.NO_MAJORITY : readRefusal;
+        if (reason != null) {
             send(
                     link,
                     writer.begin(new ReadRefusedEncoder()).readId(read.readId()).reason(reason));

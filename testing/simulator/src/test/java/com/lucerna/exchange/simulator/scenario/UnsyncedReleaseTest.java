@@ -23,9 +23,9 @@ class UnsyncedReleaseTest {
                 simulation.gateways.stream().map(fault).toList());
     }
 
-    private static Runnable stepClocks(Simulation simulation, long offsetMs) {
+    private static Runnable stepClocks(Simulation simulation, long offsetMs, boolean includesGateways) {
         List<Host> hosts = Stream.concat(
-                        simulation.getActiveCluster().listHosts().stream(), simulation.listGatewayHosts().stream())
+                        simulation.getActiveCluster().listHosts().stream(), includesGateways ? simulation.listGatewayHosts().stream() : Stream.<Host>empty())
                 .toList();
         hosts.forEach(host -> host.setClockOffsetMs(offsetMs));
         return () -> hosts.forEach(host -> host.setClockOffsetMs(0));
@@ -112,12 +112,19 @@ class UnsyncedReleaseTest {
         "400, 380, 3600000"
     })
     void powerLossHidesNoCopyThatIsOlderThanTheWindow(long ageMs, long quietMs, long clockStepMs) {
+        assertDetectsCopy(ageMs, quietMs, clockStepMs, /* includesGateways= */ false);
+        if (clockStepMs != 0) {
+            assertDetectsCopy(ageMs, quietMs, clockStepMs, /* includesGateways= */ true);
+        }
+    }
+
+    private static void assertDetectsCopy(long ageMs, long quietMs, long clockStepMs, boolean includesGateways) {
         Scripts.assertPasses(3, EPOCH_MS, simulation -> {
             startTrading(simulation);
             simulation.workload.setTrading(quietMs == 0);
             simulation.runForMs(WINDOW_MS);
             simulation.getActiveCluster().saveDiskImages();
-            Runnable correctClocks = stepClocks(simulation, clockStepMs);
+            Runnable correctClocks = stepClocks(simulation, clockStepMs, includesGateways);
             simulation.runForMs(quietMs);
             long acknowledgedCount = countAcknowledgments(simulation);
             simulation.workload.setTrading(true);
@@ -140,7 +147,7 @@ class UnsyncedReleaseTest {
             Runnable repair = injectOnGateways(simulation, GatewayServer::failDisk);
             simulation.getActiveCluster().saveDiskImages();
             long acknowledgedCount = countAcknowledgments(simulation);
-            Runnable correctClocks = stepClocks(simulation, clockStepMs);
+            Runnable correctClocks = stepClocks(simulation, clockStepMs, /* includesGateways= */ true);
             Runnable resume = isGatewayPaused ? injectOnGateways(simulation, GatewayServer::pause) : () -> {};
             simulation.runForMs(ageMs);
             resume.run();
