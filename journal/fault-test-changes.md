@@ -309,3 +309,21 @@ A model that wrote none of these changes read them. Its verdicts are model-label
 | `StatementSecretBackupTest` lost its expected failure for an old backup | A wrong test, since that restore would contradict a checkpoint. `BackupRunbookTest` requires the refusal, and the restore with an archive. Its other cases follow a renamed heading and a renumbered block |
 | The console's scenario repeats `upgrade retire`, after a new restart of both clusters | Weaker in itself, but `SeparateHostsTest` still requires the first attempt to succeed. The console's assertions are unchanged |
 | Binance's SDK has its default retries, and still a timeout of 60 s | Stricter. With the default of 1 s it would be a timed test, so no test covers that timeout |
+
+## The testers' own changes
+
+Another model, which wrote none of them, read every test line that the commits from 78d155a9 to 3bea58e8 removed or changed. Its verdicts are
+model-labelled. The repairs are its own, and nobody else has checked them.
+
+| Change | Verdict |
+| --- | --- |
+| `reportsNoSuccessForASecondOrderWithTheIdAndTermsOfTheFirst` became `returnsTheOriginalAsARetryOnlyForEqualTerms` | Stricter than what b9a7f895 passed, but **a weaker requirement**. The old case was an expected failure, and its assertion would still fail: the second call has status 200 and places nothing. No exchange that answers retries can pass it, and P2 states that limit |
+| `stopFillsInPartAtTheEndOfTheGracePeriod` became `partialFillWaitsOnlyForAGracePeriod` | Stricter than its predecessor: the boundary is exact to 1 ms, and the remainder must fill. **Looser than b9a7f895** after an outage, where the limit was 5 s and is 30 s. That is a change of the rules; the original case runs under rules 4 |
+| The cases of a second gap and of a reopening under rules 5 | **Weaker**, and repaired. Their deadline no longer passed while the market was stale or halted. Two new cases cover that |
+| `OrderPlacementsTest`'s cases moved to `CallEffectTest` | **Weaker**, and repaired. All nine kinds of `Refusal` are back, and the four of the wire also run through the server. The assertion that a late result answers a retry whose read is refused had no replacement, and is back. A mutant fails each |
+| `ArchivePinModel` gives up only what is pruned in the mode `LOST` | Stricter about a declaration's extent. That mode exempted pruning even if nobody had declared it; the model now asserts that someone did |
+| `UnsyncedReleaseTest` steps the gateways' clocks too, and fails their writes in place of stalling them | Stricter, except that a step of only the operators' clocks was **lost**. Both steps run now |
+| `KnownOrderScenarioTest`: `isRetry` is null in place of `NO` after 10 minutes | As strict: an exact value for a changed rule, under which the web API compares the terms as b9a7f895 did |
+| `StateMemoryTest` uses every ninth account id | As strict: 1,152 bytes for each account in place of 1,156, with the same counts and assertions |
+| `LogCopierTest`, `ArchivePinTest`, `Collusion`, `DifferentialTest`, `OrderTargetTest`, `GatewayOutageScenarioTest`, `AdministratorCommandTest`, `binance-scenarios.js` | Stricter |
+| `CancelOnDisconnectTest`, `GatewaySearchTest`, `RestoreTest`, and the fixtures | The same steps and assertions |

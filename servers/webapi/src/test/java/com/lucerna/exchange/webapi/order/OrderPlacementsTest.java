@@ -47,8 +47,11 @@ class OrderPlacementsTest {
     void reportsUnknownOutcomeWhenReadIsRefused(Refusal refusal) {
         var retry = new OrderPlacements.NewOrder(ORDER, OrderParser.Dialect.ORDER, /* isIdDerived= */ false);
 
-        Throwable failure = OrderPlacements.matchOriginal(failedFuture(new ExchangeException.Refused(refusal, 0)), retry).exceptionNow();
+        Throwable failure = OrderPlacements.matchOriginal(
+                        failedFuture(new ExchangeException.Refused(refusal, 0)), retry)
+                .exceptionNow();
 
-        assertThat(ApiException.fromFailure(failure).toJson().get("code").asInt()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
+        assertThat(ApiException.fromFailure(failure).toJson().get("code").asInt())
+                .isEqualTo(ApiException.OUTCOME_UNKNOWN);
     }
 }

@@ -3,8 +3,8 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.webapi.call.ApiException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

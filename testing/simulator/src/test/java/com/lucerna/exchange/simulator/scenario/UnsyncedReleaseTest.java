@@ -25,7 +25,8 @@ class UnsyncedReleaseTest {
 
     private static Runnable stepClocks(Simulation simulation, long offsetMs, boolean includesGateways) {
         List<Host> hosts = Stream.concat(
-                        simulation.getActiveCluster().listHosts().stream(), includesGateways ? simulation.listGatewayHosts().stream() : Stream.<Host>empty())
+                        simulation.getActiveCluster().listHosts().stream(),
+                        includesGateways ? simulation.listGatewayHosts().stream() : Stream.<Host>empty())
                 .toList();
         hosts.forEach(host -> host.setClockOffsetMs(offsetMs));
         return () -> hosts.forEach(host -> host.setClockOffsetMs(0));
