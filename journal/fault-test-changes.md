@@ -327,3 +327,7 @@ model-labelled. The repairs are its own, and nobody else has checked them.
 | `StateMemoryTest` uses every ninth account id | As strict: 1,152 bytes for each account in place of 1,156, with the same counts and assertions |
 | `LogCopierTest`, `ArchivePinTest`, `Collusion`, `DifferentialTest`, `OrderTargetTest`, `GatewayOutageScenarioTest`, `AdministratorCommandTest`, `binance-scenarios.js` | Stricter |
 | `CancelOnDisconnectTest`, `GatewaySearchTest`, `RestoreTest`, and the fixtures | The same steps and assertions |
+
+It also recorded the clients of 7bdb6b6f for 360 s of overlapping faults, with five operators. Of 100 kinds of check, one failed: five firings of a
+dead-man switch of 2,000 ms came 1,999 ms of log time after its renewal. Timers now run on steady time, and separate rounding of the two clocks explains that
+difference. The check was not changed.
