@@ -26,3 +26,12 @@ total caps on orders and sessions, and fee or fund cash at `BALANCE_LIMIT`.
 
 `HighestIdTest` and `FeeLimitScenarioTest` now reach the ids and the fee account's limit. Two mutants there, of the highest account id and of that limit, were tried again, and both are detected.
 The other mutants were not run again. The total caps and the fund's limit still have no test.
+
+## Against the released engine
+
+Rules version 5 rewrote code that versions 2 to 4 share, and the reference engine changed with it, so their agreement says nothing about the release.
+The 897 reference tests of b9a7f895 were therefore run once with the engine of 88221661 beside the released one, in a second class loader; 14 are skipped there.
+The outputs of 4.9 million batches, the bytes of 19,700 snapshots and 22 million replies were equal. The new engine continued from the released one's snapshots.
+
+Replies were first converted to schema version 3. `ExchangeReply` was left out, because it reports the size of the state in memory, which changed.
+So were three further test classes, which measure memory or alter the engine by reflection.

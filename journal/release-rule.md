@@ -117,3 +117,19 @@ and at most 9 ms. With Linux's defaults a shard should pay that about twice a mi
 | The leader waits 50 ms for the last operator | None | `FullReplicationWaitTest` |
 
 The middle column covers `ReleaseWindowTest`, `UnsyncedReleaseTest` and `GatewayDiskTest`.
+
+## With all changes of rules version 5
+
+Commit 88221661, alternated with b9a7f895 in the same way. Each build's rows are in the order of their runs.
+
+| Build | Steal | p50 | p99 | p99.9 | Maximum | Worst 1 s p99 | Full feed, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Lucerna | 29 s | 0.91 | **4.06** | 6.6 | 14 | 8.6 | 7.9 |
+| Lucerna | 6 s | 0.84 | **3.30** | 6.7 | 12 | 8.4 | 6.1 |
+| Lucerna | 1 s | 0.71 | **2.02** | 3.2 | 16 | 5.2 | 4.4 |
+| Release b9a7f895 | 33 s | 1.75 | 5.44 | 8.6 | 19 | 10.1 | 13.5 |
+| Release b9a7f895 | 4 s | 1.61 | 3.34 | 5.8 | 29 | 21.1 | 9.2 |
+| Release b9a7f895 | 1 s | 1.48 | 3.31 | 6.7 | 13 | 7.5 | 7.6 |
+
+The rule halves the p50. Its p99 was lower in all six pairs of the two comparisons, but here the medians are equal within the noise: 3.30 and 3.34 ms.
+So it does not restore the 1.1 ms of a release that waited for a majority only.
