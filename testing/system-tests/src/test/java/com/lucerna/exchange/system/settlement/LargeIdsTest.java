@@ -63,6 +63,9 @@ final class LargeIdsTest {
             try (ExchangeClient client = trading.exchange.connectClient(ACCOUNT_ID)) {
                 assertThat(client.getMarkets()).hasSize(MARKET_ID);
                 tradeOneLot(trading, client, 2);
+                // A restart of 5 s or more is an outage, after which a withdrawal needs a new price.
+                var report = new Commands().reportPrices(new int[] {MARKET_ID}, new long[] {TestExchange.PRICE_TICKS});
+                assertThat(client.execute(report).value()).isEqualTo(1);
             }
             assertThat(trading.runCommand("markets").expectSuccess()).contains("M" + MARKET_ID);
             trading.runCommand("withdraw", "--key", ACCOUNT_ID, "30").expectSuccess();
