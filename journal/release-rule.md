@@ -133,3 +133,11 @@ Commit 88221661, alternated with b9a7f895 in the same way. Each build's rows are
 
 The rule halves the p50. Its p99 was lower in all six pairs of the two comparisons, but here the medians are equal within the noise: 3.30 and 3.34 ms.
 So it does not restore the 1.1 ms of a release that waited for a majority only.
+
+**A longer wait for the last operator gained nothing measurable.** The guess was that the timeout of 1 ms starts gateway syncs, which slow the shared disk
+further. These runs of b6e738c9 alternated with a build that waits 5 ms, and had 60 s of peak load. The tail follows the steal.
+
+| Timeout | Steal, s | p50 | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| 1 ms | 67, 2, 1 | 1.10, 0.71, 0.73 | 6.24, 1.58, 1.92 | 9.9, 2.6, 3.0 |
+| 5 ms | 28, 1, 2 | 0.89, 0.77, 0.78 | 3.76, 1.86, 1.81 | 6.3, 3.7, 2.9 |
