@@ -1,15 +1,10 @@
 package com.lucerna.exchange.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.lucerna.exchange.client.connection.FrameCodecs;
 import com.lucerna.exchange.client.connection.GatewayConnector;
 import com.lucerna.exchange.client.request.PendingReads;
 import com.lucerna.exchange.client.request.RequestSender;
 import com.lucerna.exchange.client.request.SubmissionOrder;
-import com.lucerna.exchange.client.stream.StreamEvents;
-import com.lucerna.exchange.client.stream.Subscriptions;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
@@ -28,7 +23,6 @@ import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
-import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +51,7 @@ public final class ExchangeSession {
     private static final int CUT_OFF_INTERVAL_MS = 500;
 
     final SubmissionOrder submissionOrder = new SubmissionOrder();
+    final SessionStreams streams;
     private final SessionGroup group;
     private final SessionOptions options;
     private final SessionListener listener;
@@ -65,11 +60,8 @@ public final class ExchangeSession {
     private final RequestSender requests;
     private final PendingReads reads;
     private final AnswerReporter answers;
-    private final Subscriptions subscriptions;
-    private final EventBacklogs.Backlog privateFrames;
     private final ExchangeClock clock;
     private ObjIntConsumer<FeedKind> unsubscribeHandler = (_, _) -> {};
-    private @Nullable ExchangeSession marketData;
 
     private long lastReadId;
     private boolean hasLoggedIn;
@@ -91,9 +83,6 @@ public final class ExchangeSession {
     /** The time of the login or of the last heartbeat. Other frames do not count, because a flush may send none. */
     private long lastHeartbeatMs;
 
-    /** The time at which the listener last got a private frame, which may have waited in the backlog. */
-    private long lastDeliveryMs;
-
     private long lastReceiveMs;
     /** The later of the last reply received and the last time at which the gateway owed no reply. */
     private long silenceStartMs;
@@ -108,8 +97,7 @@ public final class ExchangeSession {
         this.clock = new ExchangeClock(group);
         this.reads = new PendingReads(codecs);
         this.answers = new AnswerReporter(requests, reads, codecs.replyView, listener);
-        this.subscriptions = new Subscriptions(codecs, listener);
-        this.privateFrames = group.eventBacklogs.createBacklog(this::handleStreamFrame);
+        this.streams = new SessionStreams(this, group, options, listener);
     }
 
     /** Goes online at the next gateway, or moves there if it is online. */
@@ -117,6 +105,10 @@ public final class ExchangeSession {
         if (!isClosed) {
             connector.preferNextGateway();
         }
+    }
+
+    void preferGateway(int gatewayIndex) {
+        connector.preferGateway(gatewayIndex);
     }
 
     /**
@@ -146,7 +138,7 @@ public final class ExchangeSession {
 
     /** Sends a query made by {@link Queries}, and returns the id that its reply or refusal will carry. */
     public long read(byte[] query) {
-        ExchangeSession target = marketData != null && isBookQuery(query) ? marketData : this;
+        ExchangeSession target = isBookQuery(query) ? streams.selectSession(FeedKind.MARKET) : this;
         target.scheduleFlush();
         target.reads.addRead(++lastReadId, query, group.getNowMs(), target.getLink());
         return lastReadId;
@@ -164,19 +156,13 @@ public final class ExchangeSession {
      * @throws IllegalStateException if the session has the other of those two feeds
      */
     public void subscribe(FeedKind feed, int marketId, long fromSequence) {
-        if (feed == FeedKind.MARKET
-                && marketData == null
-                && !isClosed
-                && !Limits.isMarketDataSession(options.apiKey().keyId(), options.slot())) {
-            openMarketData();
-        }
-        ExchangeSession target = selectSession(feed);
+        ExchangeSession target = streams.openSession(feed);
         target.scheduleFlush();
-        target.subscriptions.addSubscription(feed, marketId, fromSequence, 0, 0, target.getLink());
+        target.streams.subscriptions.addSubscription(feed, marketId, fromSequence, 0, 0, target.getLink());
     }
 
     boolean isSubscribed(FeedKind feed, int marketId) {
-        return selectSession(feed).subscriptions.hasSubscription(feed, marketId);
+        return streams.selectSession(feed).streams.subscriptions.hasSubscription(feed, marketId);
     }
 
     /**
@@ -184,47 +170,23 @@ public final class ExchangeSession {
      * value is false if there is no such subscription, or if it ends first.
      */
     public CompletableFuture<Boolean> getSubscriptionStart(FeedKind feed, int marketId) {
-        return selectSession(feed).subscriptions.getStart(feed, marketId);
+        return streams.selectSession(feed).streams.subscriptions.getStart(feed, marketId);
     }
 
     /** Returns the sequence number of a subscription's next event, which is 0 while unknown, or nothing without a subscription. */
     public OptionalLong findNextSequence(FeedKind feed, int marketId) {
-        return selectSession(feed).subscriptions.findNextSequence(feed, marketId);
+        return streams.selectSession(feed).streams.subscriptions.findNextSequence(feed, marketId);
     }
 
     /** Returns the sequence number of the last event that the {@code ACCOUNT} subscription delivered, or -1 without one. */
     public long getLastAccountSequence() {
-        return subscriptions.getLastSequence(FeedKind.ACCOUNT, 0);
-    }
-
-    private void openMarketData() {
-        marketData = group.createSession(
-                options.withSlot(Limits.FIRST_MARKET_DATA_SLOT + options.slot()).withCancelOnDisconnect(false),
-                new MarketDataListener(listener, this::handleMarketDataFailure));
-        moveMarketData();
-    }
-
-    /** Requests reveal a frozen or cut-off gateway first, so the market data follows them to each new gateway. */
-    private void moveMarketData() {
-        if (marketData != null && isConnected()) {
-            marketData.connector.preferGateway(getGatewayIndex());
-        }
-    }
-
-    private void handleMarketDataFailure() {
-        ExchangeSession failed = requireNonNull(marketData);
-        marketData = null;
-        failed.subscriptions.rejectAll();
-    }
-
-    private ExchangeSession selectSession(FeedKind feed) {
-        return feed == FeedKind.MARKET && marketData != null ? marketData : this;
+        return streams.subscriptions.getLastSequence(FeedKind.ACCOUNT, 0);
     }
 
     /** Subscribes to the conflated feed: the best {@code levelCount} levels, at most once in {@code intervalMs}. */
     public void subscribeDepth(int marketId, int levelCount, int intervalMs) {
         scheduleFlush();
-        subscriptions.addSubscription(FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, connector.getLink());
+        streams.subscriptions.addSubscription(FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, connector.getLink());
     }
 
     /** Sets the handler that receives the arguments of each {@link #unsubscribe}. */
@@ -234,25 +196,22 @@ public final class ExchangeSession {
 
     public void unsubscribe(FeedKind feed, int marketId) {
         unsubscribeHandler.accept(feed, marketId);
-        ExchangeSession target = selectSession(feed);
+        ExchangeSession target = streams.selectSession(feed);
         target.scheduleFlush();
-        target.subscriptions.removeSubscription(feed, marketId, target.getLink());
+        target.streams.subscriptions.removeSubscription(feed, marketId, target.getLink());
     }
 
     /** Undoes one {@link #subscribe} without calling the handler, so a watched book that awaits the start subscribes by itself. */
     void withdrawSubscription(FeedKind feed, int marketId) {
-        ExchangeSession target = selectSession(feed);
+        ExchangeSession target = streams.selectSession(feed);
         target.scheduleFlush();
-        target.subscriptions.withdrawCaller(feed, marketId, target.getLink());
+        target.streams.subscriptions.withdrawCaller(feed, marketId, target.getLink());
     }
 
     /** Goes offline until {@link #connect()}, without cancel-on-disconnect if the group runs until {@link SessionGroup#getLogoutCompletion()}. Unanswered requests are kept. */
     public void logOut() {
         flush();
-        privateFrames.discardFrames();
-        if (marketData != null) {
-            marketData.logOut();
-        }
+        streams.suspendStreams();
         connector.logOut();
     }
 
@@ -261,10 +220,7 @@ public final class ExchangeSession {
      * This is how a test stages a lost or a silent connection.
      */
     public @Nullable Link detachLink() {
-        privateFrames.discardFrames();
-        if (marketData != null) {
-            marketData.logOut();
-        }
+        streams.suspendStreams();
         return connector.detachLink();
     }
 
@@ -275,7 +231,7 @@ public final class ExchangeSession {
 
     /** Returns the link that carries {@code feed}, or null while there is none. */
     public @Nullable Link getLink(FeedKind feed) {
-        return selectSession(feed).getLink();
+        return streams.selectSession(feed).getLink();
     }
 
     /** Logs out for good. Requests that were sent and not answered are reported as unknown. */
@@ -284,10 +240,7 @@ public final class ExchangeSession {
             logOut();
             isClosed = true;
             expireHeldRequests(Long.MAX_VALUE);
-            subscriptions.abortStarts();
-            if (marketData != null) {
-                marketData.close();
-            }
+            streams.closeStreams();
         }
     }
 
@@ -422,8 +375,8 @@ public final class ExchangeSession {
      * gateway accepts the login, so a gateway that is only slow causes no disconnect.
      */
     private void superviseSubscriptions(Link link, long nowMs) {
-        long idleMs = group.getPreviousCycleMs() - Math.max(lastReceiveMs, lastDeliveryMs);
-        if (!shouldProbeIdleLink() || idleMs <= options.responseTimeoutMs() / 2) {
+        long idleMs = group.getPreviousCycleMs() - Math.max(lastReceiveMs, streams.getLastDeliveryMs());
+        if (!streams.shouldProbeIdleLink() || idleMs <= options.responseTimeoutMs() / 2) {
             return;
         }
         if (!isProbeSent && !isAwaitingReply()) {
@@ -432,16 +385,10 @@ public final class ExchangeSession {
             nextCutOffMs = nowMs + CUT_OFF_INTERVAL_MS;
             connector.handleCutOff();
             // The market data connection reports the stall of its own subscriptions.
-            if (!subscriptions.isEmpty()) {
+            if (!streams.subscriptions.isEmpty()) {
                 listener.onCutOff();
             }
         }
-    }
-
-    /** If only the market data connection left a frozen gateway, cancel-on-disconnect would fire for this one. */
-    private boolean shouldProbeIdleLink() {
-        return !subscriptions.isEmpty()
-                || (options.cancelOnDisconnect() && marketData != null && !marketData.subscriptions.isEmpty());
     }
 
     private void sendProbe(Link link) {
@@ -479,10 +426,8 @@ public final class ExchangeSession {
         requests.restartSending(reply.windowSize());
         requests.sendWaiting(link);
         reads.resendAll(link);
-        privateFrames.discardFrames();
-        subscriptions.resendAll(link);
+        streams.resumeStreams(link);
         scheduleFlush();
-        moveMarketData();
         listener.onLogin(reply);
     }
 
@@ -498,16 +443,11 @@ public final class ExchangeSession {
     private void handleFrame(DirectBuffer buffer, int offset, int length) {
         lastReceiveMs = group.getNowMs();
         int templateId = Messages.getTemplateId(buffer, offset);
-        if (StreamEvents.isPrivateEvent(templateId) || isPrivateFeedReply(templateId, buffer, offset)) {
-            privateFrames.addFrame(buffer, offset, length);
-            return;
-        }
-        if (StreamEvents.isEvent(templateId)) {
-            subscriptions.handleEvent(templateId, buffer, offset, length);
+        if (streams.handleFrame(templateId, buffer, offset, length)) {
             return;
         }
         // A gateway that cannot hear this client still sends heartbeats and stream notices.
-        if (templateId != HeartbeatDecoder.TEMPLATE_ID && templateId != SubscriptionReplyDecoder.TEMPLATE_ID) {
+        if (templateId != HeartbeatDecoder.TEMPLATE_ID) {
             silenceStartMs = lastReceiveMs;
             isReplyOverdue = false;
         }
@@ -546,7 +486,6 @@ public final class ExchangeSession {
                 answers.refuseRead(refused.readId(), Refusal.fromWire(refused.reason()));
                 moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }
-            case SubscriptionReplyDecoder.TEMPLATE_ID -> handleStreamFrame(buffer, offset, length);
             case HeartbeatDecoder.TEMPLATE_ID -> {
                 HeartbeatDecoder heartbeat = Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset);
                 clock.addSample(heartbeat.timeMs(), heartbeat.requestTimeMs());
@@ -561,25 +500,6 @@ public final class ExchangeSession {
         }
         if (requests.hasWaiting()) {
             scheduleFlush();
-        }
-    }
-
-    private static boolean isPrivateFeedReply(int templateId, DirectBuffer buffer, int offset) {
-        if (templateId != SubscriptionReplyDecoder.TEMPLATE_ID) {
-            return false;
-        }
-        FeedKind feed = Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset)
-                .feed();
-        return Subscriptions.isPrivateFeed(feed);
-    }
-
-    private void handleStreamFrame(DirectBuffer buffer, int offset, int length) {
-        lastDeliveryMs = group.getNowMs();
-        int templateId = Messages.getTemplateId(buffer, offset);
-        if (templateId == SubscriptionReplyDecoder.TEMPLATE_ID) {
-            subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));
-        } else {
-            subscriptions.handleEvent(templateId, buffer, offset, length);
         }
     }
 

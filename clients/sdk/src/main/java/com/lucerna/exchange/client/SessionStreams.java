@@ -1,0 +1,129 @@
+package com.lucerna.exchange.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.lucerna.exchange.client.stream.StreamEvents;
+import com.lucerna.exchange.client.stream.Subscriptions;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
+import com.lucerna.exchange.transport.Link;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The subscriptions of one session's connection, and the second connection that carries its {@code MARKET} streams. */
+final class SessionStreams {
+    final Subscriptions subscriptions;
+    private final ExchangeSession session;
+    private final SessionGroup group;
+    private final SessionOptions options;
+    private final SessionListener listener;
+    private final EventBacklogs.Backlog privateFrames;
+    private @Nullable ExchangeSession marketData;
+
+    /** The time at which the listener last got a private frame, which may have waited in the backlog. */
+    private long lastDeliveryMs;
+
+    SessionStreams(ExchangeSession session, SessionGroup group, SessionOptions options, SessionListener listener) {
+        this.session = session;
+        this.group = group;
+        this.options = options;
+        this.listener = listener;
+        subscriptions = new Subscriptions(group.context.codecs, listener);
+        privateFrames = group.eventBacklogs.createBacklog(this::deliverFrame);
+    }
+
+    /** Returns the session whose connection carries {@code feed}. */
+    ExchangeSession selectSession(FeedKind feed) {
+        return feed == FeedKind.MARKET && marketData != null ? marketData : session;
+    }
+
+    /** As {@link #selectSession}, and opens the market data connection if {@code feed} needs it. */
+    ExchangeSession openSession(FeedKind feed) {
+        if (feed == FeedKind.MARKET
+                && marketData == null
+                && !session.isClosed()
+                && !Limits.isMarketDataSession(options.apiKey().keyId(), options.slot())) {
+            marketData = group.createSession(
+                    options.withSlot(Limits.FIRST_MARKET_DATA_SLOT + options.slot())
+                            .withCancelOnDisconnect(false),
+                    new MarketDataListener(listener, this::handleMarketDataFailure));
+            moveMarketData();
+        }
+        return selectSession(feed);
+    }
+
+    /** Requests reveal a frozen or cut-off gateway first, so the market data follows them to each new gateway. */
+    private void moveMarketData() {
+        if (marketData != null && session.isConnected()) {
+            marketData.preferGateway(session.getGatewayIndex());
+        }
+    }
+
+    private void handleMarketDataFailure() {
+        ExchangeSession failed = requireNonNull(marketData);
+        marketData = null;
+        failed.streams.subscriptions.rejectAll();
+    }
+
+    /** If only the market data connection left a frozen gateway, cancel-on-disconnect would fire for this one. */
+    boolean shouldProbeIdleLink() {
+        return !subscriptions.isEmpty()
+                || (options.cancelOnDisconnect() && marketData != null && !marketData.streams.subscriptions.isEmpty());
+    }
+
+    long getLastDeliveryMs() {
+        return lastDeliveryMs;
+    }
+
+    void resumeStreams(Link link) {
+        privateFrames.discardFrames();
+        subscriptions.resendAll(link);
+        moveMarketData();
+    }
+
+    void suspendStreams() {
+        privateFrames.discardFrames();
+        if (marketData != null) {
+            marketData.logOut();
+        }
+    }
+
+    void closeStreams() {
+        subscriptions.abortStarts();
+        if (marketData != null) {
+            marketData.close();
+        }
+    }
+
+    /** Handles an event or a subscription reply, and returns false for any other frame. */
+    boolean handleFrame(int templateId, DirectBuffer buffer, int offset, int length) {
+        if (StreamEvents.isPrivateEvent(templateId)) {
+            privateFrames.addFrame(buffer, offset, length);
+        } else if (StreamEvents.isEvent(templateId)) {
+            subscriptions.handleEvent(templateId, buffer, offset, length);
+        } else if (templateId != SubscriptionReplyDecoder.TEMPLATE_ID) {
+            return false;
+        } else if (Subscriptions.isPrivateFeed(decodeReply(buffer, offset).feed())) {
+            privateFrames.addFrame(buffer, offset, length);
+        } else {
+            deliverFrame(buffer, offset, length);
+        }
+        return true;
+    }
+
+    private void deliverFrame(DirectBuffer buffer, int offset, int length) {
+        lastDeliveryMs = group.getNowMs();
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == SubscriptionReplyDecoder.TEMPLATE_ID) {
+            subscriptions.handleReply(decodeReply(buffer, offset));
+        } else {
+            subscriptions.handleEvent(templateId, buffer, offset, length);
+        }
+    }
+
+    private static SubscriptionReplyDecoder decodeReply(DirectBuffer buffer, int offset) {
+        return Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset);
+    }
+}
