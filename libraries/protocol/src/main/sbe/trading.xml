@@ -77,6 +77,7 @@
       <validValue name="INVALID_TRIGGER">24</validValue>
       <validValue name="NO_MARK_PRICE">25</validValue>
       <validValue name="IN_LIQUIDATION">26</validValue>
+      <validValue name="QUOTES_FROZEN" sinceVersion="4">27</validValue>
       <validValue name="POSITION_LIMIT_EXCEEDED" sinceVersion="4">39</validValue>
       <validValue name="INVALID_AMOUNT">40</validValue>
       <validValue name="INSUFFICIENT_FUNDS">41</validValue>
@@ -109,6 +110,7 @@
       <validValue name="PRICE_BAND" sinceVersion="4">17</validValue>
       <validValue name="LIMIT_EXCEEDED" sinceVersion="4">18</validValue>
       <validValue name="POST_ONLY_WOULD_CROSS" sinceVersion="4">19</validValue>
+      <validValue name="QUOTE_PROTECTION" sinceVersion="4">20</validValue>
     </enum>
     <enum name="FillKind" encodingType="uint8">
       <validValue name="MAKER">0</validValue>
@@ -129,6 +131,10 @@
       <validValue name="CREATE" sinceVersion="4">1</validValue>
       <validValue name="RENEW" sinceVersion="4">2</validValue>
       <validValue name="DELETE" sinceVersion="4">3</validValue>
+    </enum>
+    <enum name="DisconnectScope" encodingType="uint8">
+      <validValue name="ACCOUNT" sinceVersion="4">0</validValue>
+      <validValue name="SESSION" sinceVersion="4">1</validValue>
     </enum>
     <enum name="BookAction" encodingType="uint8">
       <validValue name="ADD">0</validValue>
@@ -201,6 +207,49 @@
   <sbe:message name="SetDeadManSwitch" id="6">
     <field name="marketId" id="1" type="uint16"/>
     <field name="timeoutMs" id="2" type="int64"/>
+  </sbe:message>
+  <!-- MassCancel, but orders with a trigger stay open. -->
+  <sbe:message name="MassCancelSparingStops" id="16" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="side" id="2" type="SideFilter"/>
+  </sbe:message>
+  <!-- SetDeadManSwitch, but orders with a trigger stay open when it fires. Either message replaces the switch of marketId. -->
+  <sbe:message name="SetDeadManSwitchSparingStops" id="17" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="timeoutMs" id="2" type="int64"/>
+  </sbe:message>
+  <!-- Selects the orders that cancel-on-disconnect of this session covers. SESSION covers those that it places from now on. -->
+  <sbe:message name="SetDisconnectScope" id="15" sinceVersion="4">
+    <field name="scope" id="1" type="DisconnectScope"/>
+    <field name="sparesStops" id="2" type="Flag"/>
+  </sbe:message>
+  <!-- Replaces the quotes that one of the account's groups (0 to 15) has in the market, or changes none. Each side has at most
+       64 levels, best price first. The Result value counts the quotes that it placed, changed or removed. -->
+  <sbe:message name="MassQuote" id="12" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="groupId" id="2" type="uint8"/>
+    <group name="bids" id="3">
+      <field name="priceTicks" id="4" type="int32"/>
+      <field name="lots" id="5" type="int32"/>
+    </group>
+    <group name="asks" id="6">
+      <field name="priceTicks" id="7" type="int32"/>
+      <field name="lots" id="8" type="int32"/>
+    </group>
+  </sbe:message>
+  <!-- When the fills of the group's quotes within windowMs reach maxNotional, or buys and sells differ by maxNetNotional, its
+       quotes in all markets are cancelled, and it is frozen for freezeMs (0 means until a reset). A limit of 0 is off. If all four
+       values are 0, it removes the protection. -->
+  <sbe:message name="SetQuoteProtection" id="13" sinceVersion="4">
+    <field name="groupId" id="1" type="uint8"/>
+    <field name="windowMs" id="2" type="int64"/>
+    <field name="freezeMs" id="3" type="int64"/>
+    <field name="maxNotional" id="4" type="int64"/>
+    <field name="maxNetNotional" id="5" type="int64"/>
+  </sbe:message>
+  <!-- Ends the group's freeze and its window. -->
+  <sbe:message name="ResetQuoteProtection" id="14" sinceVersion="4">
+    <field name="groupId" id="1" type="uint8"/>
   </sbe:message>
   <!-- The Result value is the lifetime withdrawn total. -->
   <sbe:message name="Withdraw" id="7">
@@ -443,6 +492,10 @@
     <field name="orderId" id="1" type="int64"/>
     <data name="clientOrderId" id="2" type="ShortText"/>
   </sbe:message>
+  <!-- A private query. -->
+  <sbe:message name="QuoteGroupQuery" id="77" sinceVersion="4">
+    <field name="groupId" id="1" type="uint8"/>
+  </sbe:message>
   <!-- marketId 0 means all markets. -->
   <sbe:message name="MarketsQuery" id="73">
     <field name="marketId" id="1" type="uint16"/>
@@ -513,6 +566,16 @@
       <data name="clientOrderId" id="16" type="ShortText"/>
     </group>
     <data name="cursor" id="18" type="Bytes"/>
+  </sbe:message>
+  <!-- notional and netNotional (buys less sells) are the fills of the present window. -->
+  <sbe:message name="QuoteGroupReply" id="87" sinceVersion="4">
+    <field name="windowMs" id="1" type="int64"/>
+    <field name="freezeMs" id="2" type="int64"/>
+    <field name="maxNotional" id="3" type="int64"/>
+    <field name="maxNetNotional" id="4" type="int64"/>
+    <field name="notional" id="5" type="int64"/>
+    <field name="netNotional" id="6" type="int64"/>
+    <field name="isFrozen" id="7" type="Flag"/>
   </sbe:message>
   <sbe:message name="MarketsReply" id="83">
     <group name="markets" id="1">
