@@ -52,7 +52,7 @@ public interface Engine extends AutoCloseable {
     /** Returns the version of the rules that the next batch runs under. */
     int getRulesVersion();
 
-    /** Returns the earliest rules version whose {@link IdLimits} cover the state. */
+    /** Returns the earliest rules version that can hold the state without a loss. */
     int getMinRulesVersion();
 
     /**

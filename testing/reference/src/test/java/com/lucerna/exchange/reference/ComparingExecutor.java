@@ -158,6 +158,15 @@ final class ComparingExecutor implements BatchExecutor {
     }
 
     @Override
+    public int getMinRulesVersion() {
+        int expectedVersion = reference.getMinRulesVersion();
+        assertThat(List.of(production.getMinRulesVersion(), twin.getMinRulesVersion()))
+                .as("the earliest rules version")
+                .containsOnly(expectedVersion);
+        return expectedVersion;
+    }
+
+    @Override
     public void setRulesVersion(int rulesVersion) {
         List.of(reference, production, twin).forEach(executor -> executor.setRulesVersion(rulesVersion));
     }

@@ -59,7 +59,7 @@ final class DeferredTriggerDifferentialTest {
                 if (draws.drawChance(0.15)) {
                     driver.setClockOffsets(0, draws.pickOne(0, 0, 3_000));
                 }
-                if (draws.drawChance(0.01)) {
+                if (draws.drawChance(0.01) && executor.getMinRulesVersion() <= RulesVersion.V3) {
                     executor.setRulesVersion(RulesVersion.V3);
                     driver.executeInputs();
                     executor.setRulesVersion(rulesVersion);

@@ -72,6 +72,11 @@ final class HaircutAuditor implements BatchExecutor {
     }
 
     @Override
+    public int getMinRulesVersion() {
+        return executor.getMinRulesVersion();
+    }
+
+    @Override
     public void setRulesVersion(int rulesVersion) {
         executor.setRulesVersion(rulesVersion);
     }

@@ -130,7 +130,7 @@ final class RandomHistory {
             runRandomQuery();
             if (draws.drawChance(versionChangeProbability)) {
                 int drawnVersion = draws.pickElement(rulesVersions);
-                rulesVersion = Math.max(drawnVersion, hasLargeIds() ? RulesVersion.V5 : 0);
+                rulesVersion = Math.max(drawnVersion, executor.getMinRulesVersion());
                 executor.setRulesVersion(rulesVersion);
             }
         }
@@ -310,18 +310,6 @@ final class RandomHistory {
         return draws.drawChance(0.85)
                 ? draws.pickElement(clients).accountId
                 : draws.pickOne(0, 0, 1, 77, -1, rulesVersion < RulesVersion.V5 ? 4_194_304 : 67_108_864);
-    }
-
-    /** Such a state cannot return to rules version 4. */
-    private boolean hasLargeIds() {
-        var exchange = executor.answerQuery(0, Queries.EXCHANGE).decodeAs(ExchangeReplyDecoder.class);
-        int maxMarketId = 0;
-        for (var market : executor.answerQuery(0, Queries.encodeMarkets(0))
-                .decodeAs(MarketsReplyDecoder.class)
-                .markets()) {
-            maxMarketId = market.marketId();
-        }
-        return maxMarketId > 256 || Math.max(exchange.maxAccountId(), exchange.maxKeyId()) > 4_194_303;
     }
 
     private EncodedMessage encodeLogin(Client client) {

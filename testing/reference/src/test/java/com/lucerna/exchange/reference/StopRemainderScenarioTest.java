@@ -67,11 +67,12 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void remainderFillsAfterAReturnToRulesVersion4() {
+    void returnToRulesVersion4WaitsUntilTheRemainderHasFilled() {
         fillStopInPart();
-        executor.setRulesVersion(RulesVersion.V4);
+        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.V5);
         setSecondMarketMode(MarketMode.OPEN);
         assertPositionClosed();
+        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.OLDEST);
     }
 
     @Test

@@ -197,6 +197,11 @@ final class StreamAuditor implements BatchExecutor {
     }
 
     @Override
+    public int getMinRulesVersion() {
+        return executor.getMinRulesVersion();
+    }
+
+    @Override
     public void setRulesVersion(int rulesVersion) {
         executor.setRulesVersion(rulesVersion);
     }

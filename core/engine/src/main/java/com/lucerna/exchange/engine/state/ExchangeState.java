@@ -66,20 +66,20 @@ public final class ExchangeState {
         return rules;
     }
 
-    /** Returns the earliest rules version whose limits cover the ids in use. */
+    /** Returns the earliest rules version that can hold the state without a loss. */
     public int getMinRulesVersion() {
         IdLimits limits = IdLimits.BEFORE_V5;
         boolean isWithinLimits = markets.getMaxMarketId() <= limits.maxMarketId()
                 && Math.max(accounts.getMaxAccountId(), sessions.getMaxKeyId()) <= limits.maxId()
                 && sessions.getKeyCount() <= limits.maxKeyCount()
                 && sessions.getSessionCount() <= limits.maxSessionCount();
-        return isWithinLimits ? RulesVersion.OLDEST : RulesVersion.V5;
+        return isWithinLimits && !openOrders.hasUntriggeredRemainder() ? RulesVersion.OLDEST : RulesVersion.V5;
     }
 
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < getMinRulesVersion()) {
-            throw new IllegalArgumentException("the ids in use exceed the limits of rulesVersion=" + rulesVersion);
+            throw new IllegalArgumentException("the ids or orders in use exceed the limits of rulesVersion=" + rulesVersion);
         }
         if (rulesVersion > rules.version() && unconfirmedStep.isActive()) {
             // Under later rules a step of the wall clocks counts toward no timer.
@@ -91,7 +91,6 @@ public final class ExchangeState {
                 LegacyListenKeys.exportRegisters(this);
             }
             if (rulesVersion < RulesVersion.V5) {
-                knownOrders.clearUntriggeredFills();
                 idempotency.moveRejections(knownOrders);
             }
             if (rulesVersion < RulesVersion.V4) {

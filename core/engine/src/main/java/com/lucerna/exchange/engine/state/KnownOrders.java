@@ -236,20 +236,6 @@ public final class KnownOrders {
         }
     }
 
-    /** Prepares a return to rules version 4, whose untriggered orders have no fills: each becomes an order for its remainder. */
-    void clearUntriggeredFills() {
-        for (int index = 1; index < table.getIndexLimit(); index++) {
-            long order = table.getRecord(index);
-            if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED
-                    && OrderRecord.FILLED_LOTS.get(order) != 0) {
-                table.prepareWrite(order);
-                OrderRecord.QUANTITY_LOTS.set(order, OrderRecord.getRemainingLots(order));
-                OrderRecord.FILLED_LOTS.set(order, 0);
-                OrderRecord.FILLED_NOTIONAL.set(order, 0);
-            }
-        }
-    }
-
     /** Prepares a return to rules version 3, which keeps no rejections. */
     void forgetRejections() {
         // A frozen state follows the links that this changes.

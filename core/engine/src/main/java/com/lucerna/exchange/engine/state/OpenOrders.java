@@ -34,6 +34,9 @@ public final class OpenOrders {
     /** The key is (retry round, order id). */
     private final SortedIndex deferredTriggers;
 
+    /** The untriggered orders that have fills. No order is filled while it is untriggered. */
+    private int untriggeredRemainderCount;
+
     OpenOrders(
             Store store,
             KnownOrders knownOrders,
@@ -246,8 +249,13 @@ public final class OpenOrders {
         return getTriggerKey(order) <= Market.getTriggerSign(triggerKind) * market.getMarkTicks();
     }
 
+    boolean hasUntriggeredRemainder() {
+        return untriggeredRemainderCount != 0;
+    }
+
     private void indexTrigger(long order, Market market) {
         market.shard.untriggeredOrderCount++;
+        untriggeredRemainderCount += Long.signum(OrderRecord.FILLED_LOTS.get(order));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
@@ -260,6 +268,7 @@ public final class OpenOrders {
 
     private void unindexTrigger(long order, Market market) {
         market.shard.untriggeredOrderCount--;
+        untriggeredRemainderCount -= Long.signum(OrderRecord.FILLED_LOTS.get(order));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             getTriggers(order, market).removeEntry(getTriggerKey(order), orderId);

@@ -109,7 +109,7 @@ public final class HandoffCoordinator implements EpochEnder {
         }
         // COMMIT waits until SEAL is hashed, so this check also sees the final state.
         if (state.getPlan().rulesVersion() < hasher.getEngineStatus().getMinRulesVersion()) {
-            return appendAbort("the markets, accounts, keys or sessions exceed the limits of rulesVersion="
+            return appendAbort("the markets, accounts, keys, sessions or orders exceed the limits of rulesVersion="
                     + state.getPlan().rulesVersion());
         }
         if (state.getPhase() == HandoffPhase.SEALED) {

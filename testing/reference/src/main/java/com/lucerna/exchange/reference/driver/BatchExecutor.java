@@ -11,6 +11,9 @@ public interface BatchExecutor extends AutoCloseable {
 
     long getNextDeadlineMs();
 
+    /** Returns the earliest rules version that can hold the state. */
+    int getMinRulesVersion();
+
     void setRulesVersion(int rulesVersion);
 
     @Override

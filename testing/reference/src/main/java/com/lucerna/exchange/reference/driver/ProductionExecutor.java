@@ -104,6 +104,11 @@ public final class ProductionExecutor implements BatchExecutor {
     }
 
     @Override
+    public int getMinRulesVersion() {
+        return engine.getMinRulesVersion();
+    }
+
+    @Override
     public void setRulesVersion(int rulesVersion) {
         engine.setRulesVersion(rulesVersion);
     }

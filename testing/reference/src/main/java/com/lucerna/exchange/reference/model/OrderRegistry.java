@@ -206,13 +206,6 @@ final class OrderRegistry {
 
     /** Drops what rules version 4 does not keep. */
     void clearVersion5Fields() {
-        for (Order order : state.openOrders.values()) {
-            if (order.status == OrderStatus.UNTRIGGERED) {
-                order.quantityLots = order.getRemainingLots();
-                order.filledLots = 0;
-                order.filledNotional = 0;
-            }
-        }
         state.sessions.forEach(session -> session.results.replaceAll((_, result) -> new Session.StoredResult(
                 result.position(), result.timeMs(), result.outcome().withDetails(OrderReason.PLACED, Flag.NO))));
     }

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
@@ -200,6 +201,15 @@ public final class ReferenceEngine implements BatchExecutor {
                         scheduledTimesMs.map(timeMs -> timeMs - state.earliestMs))
                 .map(remainingMs -> state.nowMs + Math.min(remainingMs, Engine.NO_DEADLINE - state.nowMs))
                 .reduce(Engine.NO_DEADLINE, Math::min);
+    }
+
+    @Override
+    public int getMinRulesVersion() {
+        boolean needsVersion5 = state.markets.higherKey(256) != null
+                || Math.max(state.accounts.lastKey(), state.keys.lastKey()) > 4_194_303
+                || state.openOrders.values().stream()
+                        .anyMatch(order -> order.status == OrderStatus.UNTRIGGERED && order.filledLots > 0);
+        return needsVersion5 ? RulesVersion.V5 : RulesVersion.OLDEST;
     }
 
     @Override
