@@ -24,6 +24,10 @@ successor took 60 s from the stepped wall clocks. A leader now sends a new stead
 After a restart of all operators with two clocks that disagree, the later one measures the outage. It can cancel orders early, with an event. The earlier
 one would let them trade past their deadline, and keep old prices fresh.
 
+**Rounding.** Both clocks are truncated to milliseconds at different instants, so their difference alternated between two values, and a timer of 2,000 ms
+fired after 1,999 ms of log time. The logged steady time now keeps the lower difference, and lags its clock by under 1 ms. Aligning log time instead
+would stamp events before their requests were sent.
+
 ## Wall time
 
 Good-till-date orders and funding still need the bounds `earliest` and `latest`, but the engine only compares deadlines with them.

@@ -62,8 +62,11 @@ final class BatchClock {
             return false;
         }
         // Without a steady time this leader has appended no batch, so it has executed every batch of its log.
-        steadyMs = clock.advanceSteadyMs(
-                executedTimes.steadyMs + (clock.hasSteadyTime() ? 0 : estimateLogAgeMs(latestMs)));
+        long minSteadyMs = executedTimes.steadyMs + (clock.hasSteadyTime() ? 0 : estimateLogAgeMs(latestMs));
+        long measuredMs = clock.advanceSteadyMs(minSteadyMs);
+        // The two clocks tick at different instants. Their logged difference ignores that, so no timer is early by either.
+        long alignedMs = latestMs + executedTimes.steadyMs - executedTimes.latestMs;
+        steadyMs = Math.clamp(Math.max(alignedMs, Math.max(minSteadyMs, loggedSteadyMs)), measuredMs - 1, measuredMs);
         return true;
     }
 
