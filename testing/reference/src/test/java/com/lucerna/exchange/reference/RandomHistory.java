@@ -12,7 +12,6 @@ import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;

@@ -154,12 +154,16 @@ public final class AdminCommand implements Subcommand {
 
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
+            // The record precedes the command, whose outcome may stay unknown. The engine rejects all other ids.
+            if (revokedKeyId > Limits.ADMIN_KEY_ID
+                    && revokedKeyId <= client.getStatistics().maxKeyId()) {
+                recordRevocation();
+            }
             commands.revokeKey(revokedKeyId);
             return "revoked key " + revokedKeyId;
         }
 
-        @Override
-        void recordSuccess() {
+        private void recordRevocation() {
             try {
                 new RevocationRecords(deploymentOption.loadDeployment()).addKeyId(revokedKeyId);
             } catch (UncheckedIOException exception) {

@@ -25,14 +25,8 @@ abstract class SignedCommand extends ClientCommand {
     final int runCommand(ExchangeClient client) {
         AdminSigner signer = DeploymentClients.createAdminSigner(deploymentOption.loadDeployment());
         CommandResult result = client.administer(() -> planCommands(client), signer);
-        if (result.isOk()) {
-            recordSuccess();
-        }
         return reportResult(result, successMessage);
     }
-
-    /** Runs after the commands have taken effect, and before that is reported. */
-    void recordSuccess() {}
 
     @Override
     final String explainRejection(CommandResult result) {

@@ -79,7 +79,8 @@ public final class ExchangeState {
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < getMinRulesVersion()) {
-            throw new IllegalArgumentException("the ids or orders in use exceed the limits of rulesVersion=" + rulesVersion);
+            throw new IllegalArgumentException(
+                    "the ids or orders in use exceed the limits of rulesVersion=" + rulesVersion);
         }
         if (rulesVersion > rules.version() && unconfirmedStep.isActive()) {
             // Under later rules a step of the wall clocks counts toward no timer.

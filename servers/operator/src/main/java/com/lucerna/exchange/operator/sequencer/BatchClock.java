@@ -64,7 +64,8 @@ final class BatchClock {
         // Without a steady time this leader has appended no batch, so it has executed every batch of its log.
         long minSteadyMs = executedTimes.steadyMs + (clock.hasSteadyTime() ? 0 : estimateLogAgeMs(latestMs));
         long measuredMs = clock.advanceSteadyMs(minSteadyMs);
-        // The two clocks tick at different instants. Their logged difference ignores that, so no timer is early by either.
+        // The two clocks tick at different instants. Their logged difference ignores that, so no timer is early by
+        // either.
         long alignedMs = latestMs + executedTimes.steadyMs - executedTimes.latestMs;
         steadyMs = Math.clamp(Math.max(alignedMs, Math.max(minSteadyMs, loggedSteadyMs)), measuredMs - 1, measuredMs);
         return true;
