@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine;
 
+import java.util.List;
 import org.agrona.MutableDirectBuffer;
 
 /**
@@ -19,6 +20,9 @@ public interface FrozenState extends AutoCloseable {
      * @return the chunk's length in bytes, or 0 after the last chunk
      */
     int encodeNextChunk(MutableDirectBuffer target, int offset);
+
+    /** Returns the accounts with a withdrawal that the walk has passed since the last call, by ascending account id. */
+    List<StateAudit.WithdrawalTotal> drainWithdrawalTotals();
 
     /**
      * Returns the totals that the walk accumulated.

@@ -8,21 +8,14 @@ import java.util.List;
  * @param depositCursor the number of the last credited deposit
  * @param depositedTotal the sum of all credited deposits
  * @param withdrawnTotal the sum of all accounts' lifetime withdrawals
- * @param withdrawalTotals the accounts that have withdrawn, by ascending account id
  * @param violations one message for each broken invariant: money is conserved, and in each market longs equal shorts
  */
-public record StateAudit(
-        long depositCursor,
-        long depositedTotal,
-        long withdrawnTotal,
-        List<WithdrawalTotal> withdrawalTotals,
-        List<String> violations) {
+public record StateAudit(long depositCursor, long depositedTotal, long withdrawnTotal, List<String> violations) {
 
     /** One account's lifetime withdrawn amount, which is positive. */
     public record WithdrawalTotal(int accountId, long amount) {}
 
     public StateAudit {
-        withdrawalTotals = List.copyOf(withdrawalTotals);
         violations = List.copyOf(violations);
     }
 

@@ -18,7 +18,7 @@ public final class MerkleTree {
     private final IntFunction<Digest> hashByLeafIndex;
     private final int topHeight;
     private final List<List<Digest>> storedLevels = new ArrayList<>();
-    private final Digest root;
+    private final Digest topNode;
 
     /** Builds the tree over values of {@link MerkleDomain#hashLeaf}. */
     public MerkleTree(MerkleDomain domain, List<Digest> leafHashes) {
@@ -31,11 +31,15 @@ public final class MerkleTree {
         this.hashByLeafIndex = hashByLeafIndex;
         topHeight = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, leafCount - 1));
         IntStream.rangeClosed(LOWEST_STORED_HEIGHT, topHeight).forEach(this::storeLevel);
-        root = domain.hashRoot(leafCount, leafCount == 0 ? Digest.ZERO : getNode(topHeight, 0));
+        topNode = leafCount == 0 ? Digest.ZERO : getNode(topHeight, 0);
     }
 
     public Digest getRoot() {
-        return root;
+        return domain.hashRoot(leafCount, topNode);
+    }
+
+    Digest getTopNode() {
+        return topNode;
     }
 
     public MerkleProof createProof(int leafIndex) {

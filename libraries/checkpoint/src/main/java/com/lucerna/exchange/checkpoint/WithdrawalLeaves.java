@@ -7,20 +7,20 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.RandomAccess;
 
-/** The immutable leaves of one checkpoint, by ascending account id. There can be millions, so they share one array. */
+/** Immutable withdrawal leaves, by ascending account id. There can be millions, so they share one array. */
 public final class WithdrawalLeaves {
-    private static final int LEAF_BYTES = Integer.BYTES + Long.BYTES;
+    public static final int LEAF_BYTES = Integer.BYTES + Long.BYTES;
 
     private final ByteBuffer data;
 
-    private WithdrawalLeaves(byte[] bytes) {
-        if (bytes.length % LEAF_BYTES != 0) {
-            throw new IllegalArgumentException(
-                    "the leaves have length=" + bytes.length + ", which is no multiple of leafBytes=" + LEAF_BYTES);
+    private WithdrawalLeaves(ByteBuffer bytes) {
+        if (bytes.remaining() % LEAF_BYTES != 0) {
+            throw new IllegalArgumentException("the leaves have length=" + bytes.remaining()
+                    + ", which is no multiple of leafBytes=" + LEAF_BYTES);
         }
-        data = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        data = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
         int previousId = -1;
-        for (int index = 0; index < bytes.length / LEAF_BYTES; index++) {
+        for (int index = 0; index < getLeafCount(); index++) {
             int accountId = getLeaf(index).accountId();
             if (accountId <= previousId) {
                 throw new IllegalArgumentException("account ids are not strictly increasing at leafIndex=" + index);
@@ -31,7 +31,12 @@ public final class WithdrawalLeaves {
 
     /** Takes ownership of {@code bytes}, which have the form of {@link #toBytes()}. */
     public static WithdrawalLeaves wrapBytes(byte[] bytes) {
-        return new WithdrawalLeaves(bytes);
+        return wrapBuffer(ByteBuffer.wrap(bytes));
+    }
+
+    /** Shares the remaining bytes of {@code buffer}, which must not change. */
+    public static WithdrawalLeaves wrapBuffer(ByteBuffer buffer) {
+        return new WithdrawalLeaves(buffer);
     }
 
     public static WithdrawalLeaves copyOf(List<WithdrawalLeaf> leaves) {
@@ -45,25 +50,44 @@ public final class WithdrawalLeaves {
             WithdrawalLeaf leaf = leaves.next();
             target.putInt(leaf.accountId()).putLong(leaf.withdrawnTotal());
         }
-        return new WithdrawalLeaves(target.array());
+        return wrapBuffer(target.flip());
     }
 
     public static WithdrawalLeaves readFrom(CanonicalReader reader) {
-        return new WithdrawalLeaves(
-                reader.readFixed(Math.clamp((long) reader.readInt() * LEAF_BYTES, -1, Integer.MAX_VALUE)));
+        return wrapBytes(reader.readFixed(Math.clamp((long) reader.readInt() * LEAF_BYTES, -1, Integer.MAX_VALUE)));
     }
 
     public void writeTo(CanonicalWriter writer) {
-        writer.writeInt(asList().size()).appendBytes(data.array());
+        writer.writeInt(getLeafCount()).appendBytes(toBytes());
     }
 
     /** Returns the data of all leaves, one after the other. */
     public byte[] toBytes() {
-        return data.array().clone();
+        byte[] bytes = new byte[data.capacity()];
+        data.get(0, bytes);
+        return bytes;
+    }
+
+    public int getLeafCount() {
+        return data.capacity() / LEAF_BYTES;
+    }
+
+    public int getPageCount() {
+        return LeafPages.countPages(getLeafCount());
+    }
+
+    /** Returns a view of one of the {@link LeafPages}. */
+    public WithdrawalLeaves getPage(int pageIndex) {
+        int offset = pageIndex * LeafPages.PAGE_BYTES;
+        return wrapBuffer(data.slice(offset, Math.min(LeafPages.PAGE_BYTES, data.capacity() - offset)));
     }
 
     public List<WithdrawalLeaf> asList() {
         return new LeafList();
+    }
+
+    MerkleTree buildTree() {
+        return new MerkleTree(MerkleDomain.WITHDRAWALS, getLeafCount(), this::hashLeaf);
     }
 
     Digest hashLeaf(int leafIndex) {
@@ -83,7 +107,7 @@ public final class WithdrawalLeaves {
 
         @Override
         public int size() {
-            return data.capacity() / LEAF_BYTES;
+            return getLeafCount();
         }
     }
 }

@@ -20,8 +20,6 @@ public final class Limits {
     public static final int MAX_MARKET_ID = 2_048;
     /** Also the highest key id. */
     public static final int MAX_ACCOUNT_ID = (1 << 26) - 1;
-    /** The most accounts that a checkpoint's submission can list. The registry takes no money of further accounts. */
-    public static final int MAX_WITHDRAWING_ACCOUNTS = 1 << 22;
 
     public static final int INSURANCE_ACCOUNT_ID = 0;
     public static final int FEE_ACCOUNT_ID = 1;

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import javax.net.ssl.SSLContext;
 
 /** The client of the registry's HTTP API. It never repeats a request that it has sent. */
@@ -71,8 +72,11 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public void postCheckpoint(CheckpointSubmission submission) {
-        client.postResource("checkpoints", submission, Map.class);
+    public OptionalInt postCheckpoint(CheckpointSubmission submission) {
+        return client.postResource("checkpoints", submission, Map.class).get(CheckpointSubmission.NEXT_PAGE_KEY)
+                        instanceof Integer pageIndex
+                ? OptionalInt.of(pageIndex)
+                : OptionalInt.empty();
     }
 
     @Override

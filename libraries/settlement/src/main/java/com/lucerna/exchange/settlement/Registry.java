@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The settlement registry. Calls block and are thread-safe. A call that returns is durable. Every call is idempotent,
@@ -31,8 +32,11 @@ public interface Registry {
     /** Moves money from an account's wallet into the vault. */
     Deposit depositFunds(DepositRequest request);
 
-    /** Registers a checkpoint. Posting a registered checkpoint again succeeds, whichever majority signed it. */
-    void postCheckpoint(CheckpointSubmission submission);
+    /**
+     * Registers a checkpoint, or returns the index of the first page of leaves that it still needs. Uploaded pages are not
+     * durable before that. Posting a registered checkpoint again succeeds, whichever majority signed it.
+     */
+    OptionalInt postCheckpoint(CheckpointSubmission submission);
 
     Optional<CheckpointCertificate> findCheckpoint(long epoch);
 

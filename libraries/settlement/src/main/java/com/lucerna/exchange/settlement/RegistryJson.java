@@ -1,6 +1,7 @@
 package com.lucerna.exchange.settlement;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -19,6 +20,7 @@ public final class RegistryJson {
     public static final JsonMapper MAPPER = JsonMapper.builder()
             .addMixIn(FixedBytes.class, HexadecimalForm.class)
             .addMixIn(WithdrawalLeaves.class, Base64Form.class)
+            .addMixIn(CheckpointSubmission.class, OptionalPart.class)
             .addMixIn(FundingRequest.class, OptionalSignature.class)
             .addMixIn(ClusterRecord.class, OptionalSignature.class)
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
@@ -42,6 +44,13 @@ public final class RegistryJson {
 
         @JsonValue
         byte[] toBytes();
+    }
+
+    private interface OptionalPart {
+        @JsonSetter(nulls = Nulls.SET)
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
+        Object part();
     }
 
     private interface OptionalSignature {

@@ -7,21 +7,23 @@ import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.LeafPages;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
-import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.registry.journal.JournaledTables;
+import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The registered checkpoints. Lifetime totals never fall, so only the latest checkpoint's leaves are kept. The caller
@@ -31,6 +33,8 @@ final class CheckpointTable {
     private final JournaledTables tables;
     private final Ledger ledger;
     private WithdrawalTree cachedTree = new WithdrawalTree(List.of());
+    /** The one incomplete upload. It is no part of the stored state, since its sender can repeat it. */
+    private @Nullable LeafUpload pendingUpload;
 
     CheckpointTable(JournaledTables tables, Ledger ledger) {
         this.tables = tables;
@@ -55,8 +59,13 @@ final class CheckpointTable {
                 limit);
     }
 
-    /** Adds a checkpoint whose signatures the caller has verified. */
-    void addCheckpoint(CheckpointCertificate certificate, WithdrawalTree tree) {
+    /**
+     * Adds a checkpoint whose signatures the caller has verified, or returns the first page that it lacks.
+     *
+     * @param submittedPages the hashes of the submission's leaves
+     */
+    OptionalInt addCheckpoint(CheckpointSubmission submission, LeafPages submittedPages) {
+        CheckpointCertificate certificate = submission.certificate();
         Checkpoint checkpoint = certificate.checkpoint();
         checkRange("epoch", checkpoint.epoch(), 0, Long.MAX_VALUE);
         Optional<CheckpointCertificate> registered = findCheckpoint(checkpoint.epoch());
@@ -66,18 +75,31 @@ final class CheckpointTable {
                         RefusalCode.CONFLICTING_CHECKPOINT,
                         "epoch=" + checkpoint.epoch() + " has a different checkpoint");
             }
-            return;
+            return OptionalInt.empty();
         }
+        LeafUpload upload = addPages(submission, submittedPages);
+        if (upload.findMissingPage().isPresent()) {
+            // The latest epoch has priority, so that two uploads cannot keep discarding each other.
+            if (pendingUpload == null || pendingUpload.getEpoch() <= upload.getEpoch()) {
+                pendingUpload = upload;
+            }
+            return upload.findMissingPage();
+        }
+        if (pendingUpload != null && (pendingUpload.equals(upload) || pendingUpload.getEpoch() <= checkpoint.epoch())) {
+            pendingUpload = null;
+        }
+        WithdrawalTree tree = LeafUpload.decodeTree(upload.getAttachment());
         checkVaultCoverage(checkpoint, tree.getLeaves().asList());
-        checkRoot(checkpoint, tree);
         if (checkpoint.epoch() > getLatestEpoch()) {
-            replaceLeaves(tree);
+            tables.setAttachment(upload.getAttachment());
+            cachedTree = tree;
         } else {
             checkCoveredByLatest(tree.getLeaves().asList());
         }
         var writer = new CanonicalWriter();
         certificate.writeTo(writer);
         tables.putRow("checkpoints", checkpoint.epoch(), writer.toBytes());
+        return OptionalInt.empty();
     }
 
     Optional<WithdrawalProof> findWithdrawalProof(int accountId) {
@@ -128,10 +150,14 @@ final class CheckpointTable {
         Checkpoint latest = findCheckpoint(getLatestEpoch()).orElseThrow().checkpoint();
         List<WithdrawalLeaf> latestLeaves =
                 loadTree(latest.withdrawalRoot()).getLeaves().asList();
+        int index = 0;
         for (WithdrawalLeaf leaf : leaves) {
-            int index =
-                    Collections.binarySearch(latestLeaves, leaf, Comparator.comparingInt(WithdrawalLeaf::accountId));
-            if (index < 0 || latestLeaves.get(index).withdrawnTotal() < leaf.withdrawnTotal()) {
+            while (index < latestLeaves.size() && latestLeaves.get(index).accountId() < leaf.accountId()) {
+                index++;
+            }
+            if (index == latestLeaves.size()
+                    || latestLeaves.get(index).accountId() != leaf.accountId()
+                    || latestLeaves.get(index).withdrawnTotal() < leaf.withdrawnTotal()) {
                 throw new RegistryRefusalException(
                         RefusalCode.INCONSISTENT_CHECKPOINT,
                         leaf + " exceeds the account's total at the later epoch=" + latest.epoch());
@@ -139,26 +165,32 @@ final class CheckpointTable {
         }
     }
 
-    private static void checkRoot(Checkpoint checkpoint, WithdrawalTree tree) {
-        if (!tree.getRoot().equals(checkpoint.withdrawalRoot())) {
+    private LeafUpload addPages(CheckpointSubmission submission, LeafPages submittedPages) {
+        Checkpoint checkpoint = submission.certificate().checkpoint();
+        var part = Objects.requireNonNullElse(submission.part(), new CheckpointSubmission.Part(submittedPages, 0));
+        Digest root = part.pages().computeRoot();
+        if (!root.equals(checkpoint.withdrawalRoot())) {
             throw new RegistryRefusalException(
                     RefusalCode.INVALID_PROOF,
-                    "the leaves have root=" + tree.getRoot() + ", expected=" + checkpoint.withdrawalRoot());
+                    "the leaves have root=" + root + ", expected=" + checkpoint.withdrawalRoot());
         }
-    }
-
-    private void replaceLeaves(WithdrawalTree tree) {
-        var writer = new CanonicalWriter();
-        tree.getLeaves().writeTo(writer);
-        tables.setAttachment(writer.toBytes());
-        cachedTree = tree;
+        if (!part.pages().containsPages(part.firstPageIndex(), submittedPages)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_PROOF,
+                    "the leaves are not the pages from firstPageIndex=" + part.firstPageIndex());
+        }
+        LeafUpload upload = pendingUpload != null && pendingUpload.getPages().equals(part.pages())
+                ? pendingUpload
+                : new LeafUpload(checkpoint.epoch(), part.pages(), cachedTree);
+        upload.addPages(part.firstPageIndex(), submission.leaves());
+        return upload;
     }
 
     /** The cache is keyed by the root, so a transaction that rolled back cannot leave it wrong. */
     private WithdrawalTree loadTree(Digest root) {
         if (!cachedTree.getRoot().equals(root)) {
 
-            cachedTree = new WithdrawalTree(WithdrawalLeaves.readFrom(new CanonicalReader(tables.getAttachment())));
+            cachedTree = LeafUpload.decodeTree(tables.getAttachment());
         }
         return cachedTree;
     }

@@ -24,7 +24,6 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +36,6 @@ final class Ledger {
 
     /** The engine has no account above this id, so a deposit to one would be lost. */
     static final int MAX_ACCOUNT_ID = Limits.MAX_ACCOUNT_ID;
-
-    /** Only an account that has had a deposit can get money to withdraw, apart from the insurance fund and the fee account. */
-    static final int MAX_FUNDED_ACCOUNTS = Limits.MAX_WITHDRAWING_ACCOUNTS - 2;
 
     private final JournaledTables tables;
     private final FundingTable fundings;
@@ -109,9 +105,7 @@ final class Ledger {
         Optional<DepositReceipt.Funding> earlier = fundings.findExecution(request.requestId(), requestDigest);
         if (earlier.isEmpty()) {
             applyGrants(request.grants());
-            checkFundedAccounts(request.grants().stream()
-                    .filter(grant -> grant.depositAmount() > 0)
-                    .mapToInt(Grant::accountId));
+
             fundings.putFunding(new DepositReceipt.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
             return new FundingReceipt(getLastDepositNumber());
         }
@@ -153,24 +147,8 @@ final class Ledger {
         long lastNumber = getLastDepositNumber();
         var deposit = new Deposit(lastNumber + 1, request.accountId(), request.amount());
         insertDeposit(deposit, getDepositedTotal(lastNumber), request.requestId());
-        checkFundedAccounts(IntStream.of(request.accountId()));
-        return deposit;
-    }
 
-    /** Follows the insertion of deposits for {@code accountIds}, and refuses money that no checkpoint could pay out. */
-    private void checkFundedAccounts(IntStream accountIds) {
-        if (tables.queryLong("SELECT max(ordinal) FROM funded_accounts") <= MAX_FUNDED_ACCOUNTS) {
-            return;
-        }
-        accountIds.forEach(accountId -> {
-            if (tables.queryLong("SELECT ordinal FROM funded_accounts WHERE account_id = ?", accountId)
-                    > MAX_FUNDED_ACCOUNTS) {
-                throw new RegistryRefusalException(
-                        RefusalCode.SUPPLY_LIMIT,
-                        "the first deposit of accountId=" + accountId + " exceeds maxFundedAccounts="
-                                + MAX_FUNDED_ACCOUNTS);
-            }
-        });
+        return deposit;
     }
 
     /**

@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -82,10 +83,7 @@ final class RegistryRoutes implements Routes {
                 registry.postKeyChanges(parseJson(body, KeyChanges.class));
                 yield Map.of();
             }
-            case "POST checkpoints" -> {
-                postCheckpoint(body);
-                yield Map.of();
-            }
+            case "POST checkpoints" -> postCheckpoint(body);
             case "POST approvals" -> {
                 registry.postApproval(parseJson(body, SignedApproval.class));
                 yield Map.of();
@@ -112,8 +110,9 @@ final class RegistryRoutes implements Routes {
     }
 
     /** All operators post at the same moment, and the heap has space to decode the leaves of one. */
-    private synchronized void postCheckpoint(InputStream body) {
-        registry.postCheckpoint(parseJson(body, CheckpointSubmission.class));
+    private synchronized Map<String, Integer> postCheckpoint(InputStream body) {
+        OptionalInt pageIndex = registry.postCheckpoint(parseJson(body, CheckpointSubmission.class));
+        return pageIndex.isPresent() ? Map.of(CheckpointSubmission.NEXT_PAGE_KEY, pageIndex.getAsInt()) : Map.of();
     }
 
     static <T> T parseJson(InputStream json, Class<T> type) {

@@ -2,10 +2,10 @@ package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.LeafPages;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /** The registry itself. Each call is one transaction; it starts no thread and reads no clock. */
@@ -266,12 +267,12 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public void postCheckpoint(CheckpointSubmission submission) {
-        // Hashing millions of leaves takes seconds, in which other requests may run.
-        var tree = new WithdrawalTree(submission.leaves());
-        runInTransaction(() -> {
+    public OptionalInt postCheckpoint(CheckpointSubmission submission) {
+        // Other requests may run while the leaves are hashed.
+        LeafPages submittedPages = LeafPages.hashPages(submission.leaves());
+        return computeInTransaction(() -> {
             clusters.confirmSigners(submission.certificate());
-            checkpoints.addCheckpoint(submission.certificate(), tree);
+            return checkpoints.addCheckpoint(submission, submittedPages);
         });
     }
 

@@ -16,16 +16,6 @@ CREATE TABLE deposits (
     request_id INTEGER
 ) STRICT;
 CREATE UNIQUE INDEX deposits_by_request ON deposits (account_id, request_id) WHERE request_id IS NOT NULL;
--- Derived from the deposits. One to the insurance fund may replace a lost deposit of an unknown account, so each has a row.
-CREATE TABLE funded_accounts (
-    ordinal INTEGER PRIMARY KEY,
-    account_id INTEGER UNIQUE
-) STRICT;
-CREATE TRIGGER add_funded_account AFTER INSERT ON deposits
-WHEN NOT EXISTS (SELECT 1 FROM funded_accounts WHERE account_id = new.account_id)
-BEGIN
-    INSERT INTO funded_accounts (account_id) VALUES (nullif(new.account_id, 0));
-END;
 -- Without a primary key, the rowid gives the order of the journal.
 CREATE TABLE fundings (
     request_id INTEGER NOT NULL UNIQUE,

@@ -16,9 +16,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.registry.journal.JournaledTables;
-import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
@@ -90,39 +87,6 @@ class LedgerTest {
         fundLargeId.run();
         assertRefused(RefusalCode.INVALID_REQUEST, () -> announceEarlierRules(2));
         assertThat(registry.getClusters().findPending()).isEmpty();
-    }
-
-    @Test
-    void refusesTheFirstDepositOfAnAccountThatNoCheckpointCouldPay() {
-        var journal =
-                new MirroredJournal(new MemoryJournal(GENESIS.exchangeId()), new MemoryJournal(GENESIS.exchangeId()));
-        try (var tables = new JournaledTables(journal, GENESIS.exchangeId(), SqliteRegistry.readSchema());
-                var restarted = new SqliteRegistry(journal, GENESIS)) {
-            tables.catchUp();
-            tables.computeInTransaction(() -> {
-                tables.putRow("totals", GENESIS.exchangeId(), 2, 0);
-                // This replaces 4 million deposits. The deposit after it leaves room for one account.
-                tables.putRow("funded_accounts", (1 << 22) - 4, 100);
-                tables.putRow("deposits", 1, 101, 2, 2, null);
-                return true;
-            });
-            restarted.catchUp();
-
-            assertRefused(
-                    RefusalCode.SUPPLY_LIMIT,
-                    () -> restarted.fundAccounts(FundingRequest.createFaucetRequest(
-                            1, List.of(new Grant(102, 0, 1), new Grant(103, 0, 1)))));
-            restarted.fundAccounts(FundingRequest.createFaucetRequest(
-                    1, List.of(new Grant(103, 0, 1), new Grant(103, 0, 1), new Grant(ACCOUNT_ID, 5, 0))));
-            assertRefused(RefusalCode.SUPPLY_LIMIT, () -> restarted.depositFunds(walletKey.createDepositRequest(1, 5)));
-            restarted.fundAccounts(
-                    FundingRequest.createFaucetRequest(2, List.of(new Grant(0, 0, 1), new Grant(101, 0, 1))));
-
-            assertThat(restarted.getWallet(ACCOUNT_ID).balance()).isEqualTo(5);
-            assertThat(restarted.getDeposits(0, 10))
-                    .extracting(Deposit::accountId)
-                    .containsExactly(101, 103, 103, 0, 101);
-        }
     }
 
     private void announceEarlierRules(long announcementId) {

@@ -16,7 +16,6 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.PinnedKeys;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.registry.journal.MirroredJournal;
@@ -60,6 +59,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RegistryServerTest {
+    /** An operator of an earlier release submits up to this many leaves in one request. */
+    private static final int MAX_UNDIVIDED_LEAF_COUNT = 1 << 22;
+
     private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
     private static final FundingRequest LARGE_REQUEST = FundingRequest.createFaucetRequest(
             1, IntStream.range(0, 5_000).mapToObj(id -> new Grant(id, 5, 10)).toList());
@@ -223,8 +225,22 @@ class RegistryServerTest {
         checkLastAccountIsPaid(client);
     }
 
+    @Test
+    void namesTheMissingPageOfADividedSubmission() throws Exception {
+        HttpRegistry client = createOperatorClient(startServer(Role.REGISTRY, "127.0.0.1"));
+        RegistryFixture.fundVault(client);
+        CheckpointSubmission whole = LeafUploadTest.createSubmission(1, _ -> 1);
+
+        assertThat(client.postCheckpoint(LeafUploadTest.selectPage(whole, 0, 0)))
+                .hasValue(1);
+        assertThat(client.postCheckpoint(LeafUploadTest.selectPage(whole, 1, 1)))
+                .hasValue(2);
+        assertThat(client.postCheckpoint(LeafUploadTest.selectPage(whole, 2, 2)))
+                .isEmpty();
+    }
+
     private static void registerLargestCheckpoint(Registry client) {
-        int leafCount = Limits.MAX_WITHDRAWING_ACCOUNTS;
+        int leafCount = MAX_UNDIVIDED_LEAF_COUNT;
         var tree = new WithdrawalTree(WithdrawalLeaves.collectLeaves(
                 leafCount,
                 IntStream.range(0, leafCount)
@@ -241,7 +257,7 @@ class RegistryServerTest {
 
     private static void checkLastAccountIsPaid(Registry client) {
         WithdrawalProof proof =
-                client.findWithdrawalProof(Limits.MAX_WITHDRAWING_ACCOUNTS - 1).orElseThrow();
+                client.findWithdrawalProof(MAX_UNDIVIDED_LEAF_COUNT - 1).orElseThrow();
         assertThat(client.claimWithdrawal(proof).paidAmount()).isEqualTo(1);
     }
 

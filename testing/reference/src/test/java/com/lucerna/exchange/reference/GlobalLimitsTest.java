@@ -73,25 +73,6 @@ final class GlobalLimitsTest {
     }
 
     @Test
-    void refusesAFirstWithdrawalThatNoCheckpointCouldList() throws ReflectiveOperationException {
-        driver.createTraders(List.of(ACCOUNT_ID, ACCOUNT_ID + 1), 100);
-        assertThat(sendCommand(Commands.encodeWithdraw(1))).isEqualTo(ResultCode.OK);
-        executor.restoreFromSnapshot();
-        var accounts = getState().accounts;
-        int accountCount = 1;
-        while (accounts.tryAddWithdrawingAccount()) {
-            accountCount++;
-        }
-
-        assertThat(accountCount).isEqualTo(1 << 22);
-        assertThat(driver.sendCommand(ACCOUNT_ID + 1, Commands.encodeWithdraw(1))
-                        .code())
-                .isEqualTo(ResultCode.LIMIT_EXCEEDED);
-        assertThat(driver.queryAccount(ACCOUNT_ID + 1).cash()).isEqualTo(100);
-        assertThat(sendCommand(Commands.encodeWithdraw(1))).isEqualTo(ResultCode.OK);
-    }
-
-    @Test
     void refusesNewPositionsAndSwitchesAtTheirLimitAfterARestore() throws ReflectiveOperationException {
         driver.createTraders(List.of(ACCOUNT_ID, ACCOUNT_ID + 1), 1L << 40);
         driver.administerExchange(new MarketParameters(1).encodeCommand(), new MarketParameters(2).encodeCommand());

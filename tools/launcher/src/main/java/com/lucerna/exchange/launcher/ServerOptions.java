@@ -32,7 +32,8 @@ final class ServerOptions {
                     "-XX:+UseCompactObjectHeaders",
                     "-XX:+UseTransparentHugePages"));
         } else if (node.kind() == Node.Kind.REGISTRY) {
-            options.addAll(List.of("-XX:+UseSerialGC", "-Xmx2g"));
+            // The leaves of 2^26 accounts take 806 MB, and a new checkpoint needs several copies of them.
+            options.addAll(List.of("-XX:+UseSerialGC", "-Xmx8g", "-XX:MaxNewSize=512m"));
         } else {
             options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
             if (node.kind() == Node.Kind.OPERATOR) {

@@ -91,7 +91,13 @@ final class StateAuditor {
                         + shortLots[marketId] + " openInterestLots=" + openInterestLots[marketId]);
             }
         }
-        return new StateAudit(depositCursor, depositedTotal, withdrawnTotal, withdrawalTotals, violations);
+        return new StateAudit(depositCursor, depositedTotal, withdrawnTotal, violations);
+    }
+
+    List<StateAudit.WithdrawalTotal> drainWithdrawalTotals() {
+        List<StateAudit.WithdrawalTotal> totals = List.copyOf(withdrawalTotals);
+        withdrawalTotals.clear();
+        return totals;
     }
 
     private void addMarket(long market) {

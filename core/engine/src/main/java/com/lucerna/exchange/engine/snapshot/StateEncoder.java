@@ -98,6 +98,11 @@ public final class StateEncoder implements FrozenState {
     }
 
     @Override
+    public synchronized List<StateAudit.WithdrawalTotal> drainWithdrawalTotals() {
+        return auditor == null ? List.of() : auditor.drainWithdrawalTotals();
+    }
+
+    @Override
     public synchronized StateAudit getAudit() {
         if (!isComplete() || auditor == null) {
             throw new IllegalStateException(

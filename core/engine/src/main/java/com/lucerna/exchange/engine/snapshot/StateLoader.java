@@ -123,10 +123,6 @@ public final class StateLoader implements AutoCloseable {
         long account = state.accounts.claimAccount(accountId);
         AccountRecord.CODEC.copyFields(source, account);
         state.accounts.setIdle(account, AccountRecord.IS_IDLE.get(source) != 0);
-        buffer.checkField(
-                AccountRecord.WITHDRAWN_TOTAL.get(source) == 0 || state.accounts.tryAddWithdrawingAccount(),
-                "accountId",
-                accountId);
     }
 
     private void loadAccountExtension(long source) {

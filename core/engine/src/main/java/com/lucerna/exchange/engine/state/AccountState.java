@@ -6,7 +6,6 @@ import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
-import com.lucerna.exchange.protocol.Limits;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -32,7 +31,7 @@ public final class AccountState {
     private final long accountsAddress;
     private final long positionsAddress;
     private int accountCount;
-    private int withdrawingCount;
+
     private int nonzeroPositionCount;
     /** The pages of the table that hold an account. */
     private long pageCount;
@@ -146,15 +145,6 @@ public final class AccountState {
     public void addCash(long account, long amount) {
         table.prepareWrite(account);
         AccountRecord.CASH.add(account, amount);
-    }
-
-    /** Counts one more account with a withdrawal and returns true, unless a checkpoint could not list it. */
-    public boolean tryAddWithdrawingAccount() {
-        if (withdrawingCount == Limits.MAX_WITHDRAWING_ACCOUNTS) {
-            return false;
-        }
-        withdrawingCount++;
-        return true;
     }
 
     /** Returns the position to read, which is the all-zero record if the account has no record in the market. */

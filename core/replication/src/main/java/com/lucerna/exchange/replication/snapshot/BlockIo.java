@@ -39,6 +39,13 @@ public final class BlockIo {
         }
     }
 
+    /** As {@link #writeBytes} for all of {@code source}, which need not be durable before the file is truncated. */
+    void writeUnsynced(VolumeFile file, long position, byte[] source) {
+        for (int offset = 0; offset < source.length; offset += maxRequestBytes) {
+            file.writeUnsynced(position + offset, fillBlock(source, offset, source.length));
+        }
+    }
+
     /** Makes one unsynced request for the bytes of {@code chunk} from {@code offset}, and returns their count. */
     public int writeChunkBlock(VolumeFile file, ChunkDescriptor chunk, byte[] source, int offset) {
         file.writeUnsynced(chunk.fileOffset() + offset, fillBlock(source, offset, chunk.length()));

@@ -4,7 +4,6 @@ import com.lucerna.exchange.checkpoint.CanonicalReader;
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
-import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.volume.Volume;
 import com.lucerna.exchange.volume.VolumeFile;
@@ -20,7 +19,7 @@ import java.util.stream.Collectors;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * The names and formats of the files on a snapshot volume. Every file except the chunks is replaced atomically and ends
+ * The names and formats of the files on a snapshot volume. Every file except the chunks and the leaves is replaced atomically and ends
  * with the SHA-256 of its content. Not thread-safe.
  */
 public final class SnapshotFiles {
@@ -29,7 +28,6 @@ public final class SnapshotFiles {
     public static final String CERTIFICATE = ".certificate";
     public static final String LEAVES = ".leaves";
 
-    private static final String LEAVES_TAG = "lucerna.leaves.v1";
     private static final String TEMPORARY_NAME = "temporary";
     private static final Pattern EPOCH_FILE_NAME = Pattern.compile("epoch-([0-9]{10,18})(\\.[a-z]+)");
 
@@ -96,15 +94,9 @@ public final class SnapshotFiles {
         io.writeBytes(file, chunk.fileOffset(), source.byteArray(), chunk.length());
     }
 
-    public Optional<WithdrawalLeaves> readLeaves(long epoch) {
-        return readChecksummed(getBaseName(epoch) + LEAVES).map(reader -> {
-            reader.readTag(LEAVES_TAG);
-            return WithdrawalLeaves.readFrom(reader);
-        });
-    }
-
-    public void writeLeaves(long epoch, WithdrawalLeaves leaves) {
-        writeChecksummed(getBaseName(epoch) + LEAVES, writer -> leaves.writeTo(writer.writeString(LEAVES_TAG)));
+    /** Opens the file for a {@link LeavesReader}. */
+    public VolumeFile openLeaves(long epoch) {
+        return volume.open(getBaseName(epoch) + LEAVES);
     }
 
     public void writeAtomically(String name, byte[] content) {
@@ -129,11 +121,16 @@ public final class SnapshotFiles {
             if (length < Digest.LENGTH_BYTES || !io.readBytes(file, 0, length, buffer)) {
                 return Optional.empty();
             }
-            byte[] content = Arrays.copyOf(buffer.byteArray(), length - Digest.LENGTH_BYTES);
-            var checksum = new Digest(Arrays.copyOfRange(buffer.byteArray(), content.length, length));
-            return checksum.equals(Digest.computeSha256(content))
-                    ? Optional.of(new CanonicalReader(content))
-                    : Optional.empty();
+            return verifyChecksum(Arrays.copyOf(buffer.byteArray(), length));
         }
+    }
+
+    /** Returns a reader of the content of {@code fileBytes}, if its SHA-256 follows it. */
+    static Optional<CanonicalReader> verifyChecksum(byte[] fileBytes) {
+        byte[] content = Arrays.copyOf(fileBytes, fileBytes.length - Digest.LENGTH_BYTES);
+        var checksum = new Digest(Arrays.copyOfRange(fileBytes, content.length, fileBytes.length));
+        return checksum.equals(Digest.computeSha256(content))
+                ? Optional.of(new CanonicalReader(content))
+                : Optional.empty();
     }
 }

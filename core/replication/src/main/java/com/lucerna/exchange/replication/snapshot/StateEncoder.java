@@ -2,13 +2,14 @@ package com.lucerna.exchange.replication.snapshot;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.LeafPages;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
-import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,22 @@ import org.jspecify.annotations.Nullable;
 public final class StateEncoder {
     private final FrozenEpoch epoch;
     private final List<ChunkDescriptor> chunks = new ArrayList<>();
+    private final Consumer<WithdrawalLeaves> pageConsumer;
+    private final List<WithdrawalLeaf> openPage = new ArrayList<>();
+    private final List<Digest> pageHashes = new ArrayList<>();
+    private int leafCount;
 
     /** A fully walked state. It may be signed only if it has no {@code violations}. */
-    public record EncodedState(SnapshotManifest manifest, WithdrawalLeaves leaves, List<String> violations) {}
+    public record EncodedState(SnapshotManifest manifest, LeafPages leafPages, List<String> violations) {}
 
     public StateEncoder(FrozenEpoch epoch) {
+        this(epoch, _ -> {});
+    }
+
+    /** Passes each page of withdrawal leaves to {@code pageConsumer} as soon as it is complete, and keeps only its hash. */
+    public StateEncoder(FrozenEpoch epoch, Consumer<WithdrawalLeaves> pageConsumer) {
         this.epoch = epoch;
+        this.pageConsumer = pageConsumer;
     }
 
     /** Encodes the next chunk at the start of {@code target}, or returns null after the last. */
@@ -33,6 +44,7 @@ public final class StateEncoder {
             length = clusterChunk.length;
         } else {
             length = epoch.engine().encodeNextChunk(target, 0);
+            epoch.engine().drainWithdrawalTotals().forEach(this::addLeaf);
         }
         if (length == 0) {
             return null;
@@ -52,11 +64,10 @@ public final class StateEncoder {
     /** Returns the result, once {@link #encodeNextChunk} has returned null. */
     public EncodedState finishEncoding(String exchangeId) {
         StateAudit audit = epoch.engine().getAudit();
-        var leaves = WithdrawalLeaves.collectLeaves(
-                audit.withdrawalTotals().size(),
-                audit.withdrawalTotals().stream()
-                        .map(total -> new WithdrawalLeaf(total.accountId(), total.amount()))
-                        .iterator());
+        if (!openPage.isEmpty()) {
+            closePage();
+        }
+        var leafPages = new LeafPages(leafCount, pageHashes);
         List<String> violations = new ArrayList<>(audit.violations());
         if (audit.withdrawnTotal() > audit.depositedTotal()) {
             violations.add(
@@ -71,12 +82,27 @@ public final class StateEncoder {
                 state.getRulesVersion(),
                 new Digest(epoch.cluster().getOutputHash()),
                 SnapshotManifest.computeStateDigest(chunks),
-                new WithdrawalTree(leaves).getRoot(),
+                leafPages.computeRoot(),
                 audit.depositCursor(),
                 audit.depositedTotal());
         return new EncodedState(
                 new SnapshotManifest(new SnapshotHeader(checkpoint, epoch.address()), chunks),
-                leaves,
+                leafPages,
                 List.copyOf(violations));
+    }
+
+    private void addLeaf(StateAudit.WithdrawalTotal total) {
+        openPage.add(new WithdrawalLeaf(total.accountId(), total.amount()));
+        if (openPage.size() == LeafPages.PAGE_LEAF_COUNT) {
+            closePage();
+        }
+    }
+
+    private void closePage() {
+        var page = WithdrawalLeaves.copyOf(openPage);
+        openPage.clear();
+        leafCount += page.getLeafCount();
+        pageHashes.addAll(LeafPages.hashPages(page).hashes());
+        pageConsumer.accept(page);
     }
 }

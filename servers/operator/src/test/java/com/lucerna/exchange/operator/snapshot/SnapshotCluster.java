@@ -133,7 +133,10 @@ final class SnapshotCluster implements AutoCloseable {
         }
 
         SyntheticState saveStateOfGeneration(int activeGeneration, int epoch, long seed, String... violations) {
-            var state = new SyntheticState(seed, epoch, List.of(violations));
+            return saveFrozenState(activeGeneration, epoch, new SyntheticState(seed, epoch, List.of(violations)));
+        }
+
+        SyntheticState saveFrozenState(int activeGeneration, int epoch, SyntheticState state) {
             agent.saveSnapshot(new FrozenEpoch(
                     new LogAddress(generation, 100L * epoch, 1), createClusterChunk(activeGeneration, epoch), state));
             return state;

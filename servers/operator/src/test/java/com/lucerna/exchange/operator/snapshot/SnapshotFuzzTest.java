@@ -11,6 +11,8 @@ import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.replication.snapshot.BlockIo;
 import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
 import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
+import com.lucerna.exchange.replication.snapshot.LeavesReader;
+import com.lucerna.exchange.replication.snapshot.LeavesWriter;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
@@ -33,6 +35,8 @@ class SnapshotFuzzTest {
     private final Mutator mutator = new Mutator(1);
     private final MemoryVolume volume = new MemoryVolume(1 << 20);
     private final SnapshotFiles files = new SnapshotFiles(volume, new BlockIo(4));
+    private final LeavesWriter leavesWriter =
+            new LeavesWriter(volume.create(BASE_NAME + SnapshotFiles.LEAVES), new BlockIo(4));
     private final StateEncoder.EncodedState state = encodeState();
     private final SnapshotManifest manifest = state.manifest();
 
@@ -40,11 +44,13 @@ class SnapshotFuzzTest {
     void everyMutatedFileIsReportedAsDamaged() {
         files.writeManifest(BASE_NAME, manifest);
         files.writeCertificate(new CheckpointCertificate(manifest.getCheckpoint(), List.of()));
-        files.writeLeaves(0, state.leaves());
+        leavesWriter.finishFile(state.leafPages());
 
         readMutants(SnapshotFiles.MANIFEST, () -> files.readManifest(BASE_NAME));
         readMutants(SnapshotFiles.CERTIFICATE, () -> files.readCertificate(0));
-        readMutants(SnapshotFiles.LEAVES, () -> files.readLeaves(0));
+        readMutants(
+                SnapshotFiles.LEAVES,
+                () -> LeavesReader.openReader(files.openLeaves(0)).flatMap(reader -> reader.readPages(0, 1)));
     }
 
     /** A manifest from a peer has no checksum. */
@@ -97,9 +103,10 @@ class SnapshotFuzzTest {
         }
     }
 
-    private static StateEncoder.EncodedState encodeState() {
+    private StateEncoder.EncodedState encodeState() {
         var encoder = new StateEncoder(
-                new FrozenEpoch(new LogAddress(1, 1, 1), CLUSTER, new SyntheticState(1, 1, List.of())));
+                new FrozenEpoch(new LogAddress(1, 1, 1), CLUSTER, new SyntheticState(1, 1, List.of())),
+                leavesWriter::appendPage);
         var buffer = new ExpandableArrayBuffer();
         for (int index = 0; index <= SyntheticState.CHUNK_COUNT; index++) {
             encoder.encodeNextChunk(buffer);

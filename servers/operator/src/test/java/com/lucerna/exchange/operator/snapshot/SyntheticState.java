@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -20,18 +21,25 @@ final class SyntheticState implements FrozenState {
     static final long DEPOSITED_TOTAL = 1000;
 
     private final SplittableRandom random;
-    private final StateAudit audit;
+    private StateAudit audit;
+    private List<StateAudit.WithdrawalTotal> withdrawalTotals;
     private int chunkIndex;
     private boolean isClosed;
 
     SyntheticState(long seed, long withdrawnTotal, List<String> violations) {
         random = new SplittableRandom(seed);
-        audit = new StateAudit(
-                1,
-                DEPOSITED_TOTAL,
-                withdrawnTotal,
-                List.of(new StateAudit.WithdrawalTotal(ACCOUNT_ID, withdrawnTotal)),
-                violations);
+        audit = new StateAudit(1, DEPOSITED_TOTAL, withdrawnTotal, violations);
+
+        withdrawalTotals = List.of(new StateAudit.WithdrawalTotal(ACCOUNT_ID, withdrawnTotal));
+    }
+
+    /** Lets {@code accountCount} accounts each withdraw one unit of deposit 2. */
+    SyntheticState setWithdrawingAccounts(int accountCount) {
+        audit = new StateAudit(2, DEPOSITED_TOTAL + accountCount, accountCount, List.of());
+        withdrawalTotals = IntStream.range(0, accountCount)
+                .mapToObj(id -> new StateAudit.WithdrawalTotal(id, 1))
+                .toList();
+        return this;
     }
 
     /** Returns what a {@link Restorer} records for the state with {@code seed}. */
@@ -58,6 +66,11 @@ final class SyntheticState implements FrozenState {
         random.nextBytes(chunk);
         target.putBytes(offset, chunk);
         return chunk.length;
+    }
+
+    @Override
+    public List<StateAudit.WithdrawalTotal> drainWithdrawalTotals() {
+        return chunkIndex == 1 ? withdrawalTotals : List.of();
     }
 
     @Override

@@ -202,9 +202,6 @@ public final class Ledger {
         if (amount > Math.min(vaultCash, margin.computeWithdrawable(account, margin.computeInitialMargin(account)))) {
             return ResultCode.INSUFFICIENT_FUNDS;
         }
-        if (AccountRecord.WITHDRAWN_TOTAL.get(account) == 0 && !accounts.tryAddWithdrawingAccount()) {
-            return ResultCode.LIMIT_EXCEEDED;
-        }
         accounts.addCash(account, -amount);
         result.setValue(AccountRecord.WITHDRAWN_TOTAL.add(account, amount));
         GlobalRecord.WITHDRAWN_TOTAL.add(state.global, amount);

@@ -3,19 +3,25 @@ package com.lucerna.exchange.operator.snapshot.registry;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
+import com.lucerna.exchange.replication.snapshot.LeavesReader;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of blocking registry calls. It runs on the registry executor; the agent reads the results afterwards. */
 final class RegistryRound implements Runnable {
+    /** 3 MiB of leaves. */
+    private static final int MAX_PAGES_PER_REQUEST = 64;
+
     private final Registry registry;
     private final SnapshotFiles files;
     private final List<AbortCertificate> aborts;
@@ -109,17 +115,42 @@ final class RegistryRound implements Runnable {
             registeredCertificates.add(registered.get());
             return;
         }
-        Optional<WithdrawalLeaves> leaves = files.readLeaves(epoch);
-        if (leaves.isEmpty()) {
-            damagedLeavesEpochs.add(epoch);
-            refusals.add("epoch=" + epoch + ": the leaves file is damaged, so another operator must post it");
-            return;
-        }
-        try {
-            registry.postCheckpoint(new CheckpointSubmission(certificate, leaves.get()));
-            registeredCertificates.add(certificate);
+        try (VolumeFile file = files.openLeaves(epoch)) {
+            LeavesReader.openReader(file)
+                    .ifPresentOrElse(reader -> uploadLeaves(certificate, reader), () -> reportDamagedLeaves(epoch));
         } catch (RegistryRefusalException e) {
             refusals.add("epoch=" + epoch + ": " + e.getMessage());
         }
+    }
+
+    /** Sends the pages that the registry asks for, which omit the unchanged ones and those that another operator has sent. */
+    private void uploadLeaves(CheckpointCertificate certificate, LeavesReader reader) {
+        long epoch = certificate.checkpoint().epoch();
+        boolean hasParts = reader.getPages().hashes().size() > MAX_PAGES_PER_REQUEST;
+        for (int pageIndex = 0; ; ) {
+            Optional<WithdrawalLeaves> leaves = reader.readPages(pageIndex, MAX_PAGES_PER_REQUEST);
+            if (leaves.isEmpty()) {
+                reportDamagedLeaves(epoch);
+                return;
+            }
+            OptionalInt nextPageIndex = registry.postCheckpoint(new CheckpointSubmission(
+                    certificate,
+                    leaves.get(),
+                    hasParts ? new CheckpointSubmission.Part(reader.getPages(), pageIndex) : null));
+            if (nextPageIndex.isEmpty()) {
+                registeredCertificates.add(certificate);
+                return;
+            }
+            if (nextPageIndex.getAsInt() <= pageIndex) {
+                refusals.add("epoch=" + epoch + ": the registry has discarded the pages before pageIndex=" + pageIndex);
+                return;
+            }
+            pageIndex = nextPageIndex.getAsInt();
+        }
+    }
+
+    private void reportDamagedLeaves(long epoch) {
+        damagedLeavesEpochs.add(epoch);
+        refusals.add("epoch=" + epoch + ": the leaves file is damaged, so another operator must post it");
     }
 }

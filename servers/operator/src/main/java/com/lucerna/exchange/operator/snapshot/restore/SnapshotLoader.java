@@ -94,7 +94,7 @@ final class SnapshotLoader implements AutoCloseable {
             target.syncFile(manifest.getFileBytes());
         }
         if (isDownload) {
-            store.commitSnapshot(SnapshotStore.DOWNLOAD_NAME, manifest, null);
+            store.commitSnapshot(SnapshotStore.DOWNLOAD_NAME, manifest);
         }
         RestoredEpoch restored = target.finishRestore(manifest.header().address());
         LOGGER.info(

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.snapshot.save;
 
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.certification.Certifier;
 import com.lucerna.exchange.operator.snapshot.peer.PartialSnapshot;
@@ -7,6 +8,7 @@ import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.replication.snapshot.BlockIo;
 import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
 import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
+import com.lucerna.exchange.replication.snapshot.LeavesWriter;
 import com.lucerna.exchange.replication.snapshot.Pacer;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import com.lucerna.exchange.replication.snapshot.StateEncoder;
@@ -19,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,7 @@ public final class SnapshotSaver {
     private @Nullable FrozenEpoch delayedEpoch;
     private long delayEndNs;
     private @Nullable Save save;
+    private @Nullable LeavesWriter leavesWriter;
     /** The chunk in {@link #chunkBuffer}, of which {@link #writtenBytes} are written. */
     private @Nullable ChunkDescriptor chunk;
 
@@ -119,9 +123,14 @@ public final class SnapshotSaver {
         delayedEpoch = null;
         try {
             var pacer = new Pacer(clock, chooseBytesPerSecond(epoch.cluster().copyState()));
+            var leaves = new LeavesWriter(store.getVolume().create(SnapshotStore.SCRATCH_LEAVES_NAME), io);
+            leavesWriter = leaves;
             save = new Save(
                     epoch,
-                    new StateEncoder(epoch),
+                    new StateEncoder(epoch, page -> {
+                        pacer.consumeBytes(page.getLeafCount() * WithdrawalLeaves.LEAF_BYTES);
+                        leaves.appendPage(page);
+                    }),
                     store.openChunkFile(SnapshotStore.SCRATCH_NAME),
                     pacer,
                     clock.nanoTime());
@@ -129,6 +138,7 @@ public final class SnapshotSaver {
         } finally {
             if (save == null) {
                 epoch.engine().close();
+                abandonSave();
             }
         }
     }
@@ -179,6 +189,8 @@ public final class SnapshotSaver {
             abandoned.epoch().engine().close();
             abandoned.file().close();
         }
+        CloseHelper.close(leavesWriter);
+        leavesWriter = null;
     }
 
     private void finishSave(Save current) {
@@ -187,6 +199,7 @@ public final class SnapshotSaver {
         current.epoch().engine().close();
         SnapshotManifest manifest = state.manifest();
         current.file().truncate(manifest.getFileBytes());
+        Objects.requireNonNull(leavesWriter).finishFile(state.leafPages());
         abandonSave();
         if (!state.violations().isEmpty() || store.isContradicted(manifest.getCheckpoint())) {
             certifier.rejectCheckpoint(
@@ -197,7 +210,7 @@ public final class SnapshotSaver {
             store.keepAsEvidence(SnapshotStore.SCRATCH_NAME, manifest);
             return;
         }
-        store.commitSnapshot(SnapshotStore.SCRATCH_NAME, manifest, state.leaves());
+        store.commitSnapshot(SnapshotStore.SCRATCH_NAME, manifest);
         certifier.addComputedCheckpoint(manifest.getCheckpoint());
         lastDurationMs = TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - current.startNs());
         LOGGER.info(

@@ -8,7 +8,6 @@ import static com.lucerna.exchange.replication.snapshot.SnapshotFiles.getBaseNam
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
-import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.replication.snapshot.BlockIo;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
@@ -37,6 +36,7 @@ public final class SnapshotStore {
     /** The chunk file being saved. Between saves it is a retired snapshot's, so that a save allocates no blocks. */
     public static final String SCRATCH_NAME = "scratch" + CHUNKS;
 
+    public static final String SCRATCH_LEAVES_NAME = "scratch" + LEAVES;
     public static final String DOWNLOAD_NAME = "download" + CHUNKS;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
@@ -196,12 +196,13 @@ public final class SnapshotStore {
     /** Frees the space of the scratch and download files. No save or download may be in progress. */
     public void deleteWorkFiles() {
         volume.listNames().stream()
-                .filter(name -> name.equals(SCRATCH_NAME) || name.equals(DOWNLOAD_NAME))
+                .filter(name ->
+                        name.equals(SCRATCH_NAME) || name.equals(SCRATCH_LEAVES_NAME) || name.equals(DOWNLOAD_NAME))
                 .forEach(volume::delete);
     }
 
-    /** Turns the complete chunk file {@code chunkFileName} into a snapshot; a download has no {@code leaves}. */
-    public void commitSnapshot(String chunkFileName, SnapshotManifest manifest, @Nullable WithdrawalLeaves leaves) {
+    /** Turns the complete chunk file {@code chunkFileName} into a snapshot. Only the scratch file comes with leaves. */
+    public void commitSnapshot(String chunkFileName, SnapshotManifest manifest) {
         long epoch = manifest.getEpoch();
         SnapshotManifest previous = manifests.get(epoch);
         if (previous != null && !previous.getCheckpoint().equals(manifest.getCheckpoint())) {
@@ -209,8 +210,8 @@ public final class SnapshotStore {
         }
         volume.rename(chunkFileName, getBaseName(epoch) + CHUNKS);
         try {
-            if (leaves != null) {
-                files.writeLeaves(epoch, leaves);
+            if (chunkFileName.equals(SCRATCH_NAME)) {
+                volume.rename(SCRATCH_LEAVES_NAME, getBaseName(epoch) + LEAVES);
                 leavesEpochs.add(epoch);
             }
             files.writeManifest(getBaseName(epoch), manifest);
