@@ -139,6 +139,15 @@
     <field name="nextSequence" id="4" type="int64"/>
     <field name="subscribeNumber" id="5" type="OptionalInt64" sinceVersion="3"/>
   </sbe:message>
+
+  <!-- Sent once a second for a subscription that has no events, while its source is current. The client has been sent
+       every event before nextSequence. -->
+  <sbe:message name="StreamHeartbeat" id="164" sinceVersion="4">
+    <field name="feed" id="1" type="FeedKind"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="nextSequence" id="3" type="int64"/>
+    <field name="subscribeNumber" id="4" type="int64"/>
+  </sbe:message>
   <!-- The gateway will stop. The client logs in at another gateway, then closes this connection. -->
   <sbe:message name="Draining" id="157">
   </sbe:message>

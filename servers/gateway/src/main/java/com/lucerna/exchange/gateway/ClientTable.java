@@ -306,6 +306,7 @@ final class ClientTable {
             client.lastHeartbeatNs = nowNs;
             sendHeartbeat(client);
         }
+        FeedStallMonitor.sendHeartbeats(client, output);
         long queuedBytes = checkQueue(client);
         sweptQueueBytes += queuedBytes;
         longQueueCount += queuedBytes > PRESSURE_QUEUE_LIMIT_BYTES ? 1 : 0;

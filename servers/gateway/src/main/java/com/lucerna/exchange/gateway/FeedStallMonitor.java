@@ -1,5 +1,7 @@
 package com.lucerna.exchange.gateway;
 
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
+import com.lucerna.exchange.gateway.feed.Subscription;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,7 +10,8 @@ import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 
 /**
- * Sends {@code CutOff} to the subscribers of a stalled feed, and later closes their connections unless that would start
+ * Tells subscribers whether their silent feeds are quiet or stalled. It sends heartbeats for a quiet feed. It sends
+ * {@code CutOff} to the subscribers of a stalled one, and later closes their connections unless that would start
  * cancel-on-disconnect. Sessions with cancel-on-disconnect get it without a feed too, so that they move before the leader ends them.
  */
 final class FeedStallMonitor {
@@ -18,6 +21,8 @@ final class FeedStallMonitor {
     private static final long NOTICE_DELAY_NS = SECONDS.toNanos(2);
 
     private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(10);
+
+    private static final long MAX_HEARTBEAT_QUEUE_BYTES = 256 << 10;
 
     private final ShardParts parts;
     private final ShardFeeds feeds;
@@ -51,6 +56,33 @@ final class FeedStallMonitor {
         }
     }
 
+    /** Sends the heartbeats that are due. The caller visits each connection twice a second. */
+    static void sendHeartbeats(ClientConnection client, ClientOutput output) {
+        if (client.subscriptions == null) {
+            return;
+        }
+        for (SubscriptionService.Entry entry : client.subscriptions.values()) {
+            long nextSequence = entry.subscription().pollHeartbeat();
+            // A heartbeat must not overtake held events, nor grow the queue of a client that does not read.
+            if (nextSequence != Subscription.NOT_IDLE
+                    && entry.source().getStallDurationNs() < CHECK_INTERVAL_NS
+                    && !hasHeldEvents(client)
+                    && client.getQueuedBytes() < MAX_HEARTBEAT_QUEUE_BYTES) {
+                output.sendNotice(
+                        client,
+                        output.begin(new StreamHeartbeatEncoder())
+                                .feed(entry.feed())
+                                .marketId(entry.marketId())
+                                .nextSequence(nextSequence)
+                                .subscribeNumber(entry.subscribeNumber()));
+            }
+        }
+    }
+
+    private static boolean hasHeldEvents(ClientConnection client) {
+        return client.privateFeedSink != null && client.privateFeedSink.getHeldBytes() > 0;
+    }
+
     private void checkConnection(ClientConnection client, long nowNs) {
         long durationNs = Math.min(computeStallDurationNs(client), nowNs - client.openTimeNs);
         // Such a session has had OutcomeUnknown, which promises the results on this connection.
@@ -69,8 +101,7 @@ final class FeedStallMonitor {
     }
 
     private long computeStallDurationNs(ClientConnection client) {
-        boolean hasHeldEvents = client.privateFeedSink != null && client.privateFeedSink.getHeldBytes() > 0;
-        long durationNs = hasHeldEvents ? parts.cluster().getLeaderSilenceNs() : 0;
+        long durationNs = hasHeldEvents(client) ? parts.cluster().getLeaderSilenceNs() : 0;
         if (client.subscriptions != null) {
             for (SubscriptionService.Entry entry : client.subscriptions.values()) {
                 if (entry.subscription().isActive()) {

@@ -22,7 +22,10 @@ final class ShardFeeds {
     private static final long MIN_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(800);
 
     /** Well below the queue at which a relay closes a link. */
-    private static final long MAX_REPLAY_QUEUE_BYTES = 8 << 20;
+    private static final long MAX_SINK_QUEUE_BYTES = 8 << 20;
+
+    /** One TCP connection between hosts carries less than a whole feed at the highest rates (journal/feed-cursors.md). */
+    private static final int FEED_SHARD_LINK_COUNT = 4;
 
     private final Feeds operatorFeeds;
     private final @Nullable Feeds relayedFeeds;
@@ -31,6 +34,7 @@ final class ShardFeeds {
 
     ShardFeeds(
             Gateway gateway,
+            boolean isFeedShard,
             OperatorLink.Context context,
             ClusterLinks cluster,
             RandomGenerator random,
@@ -42,10 +46,11 @@ final class ShardFeeds {
                 context.clock(),
                 context.gate());
         nextPublishNs = context.clock().nanoTime();
-        long maxReplayQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_REPLAY_QUEUE_BYTES);
+        long maxSinkQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_SINK_QUEUE_BYTES);
+        var options = new Feeds.Options(isFeedShard ? FEED_SHARD_LINK_COUNT : 1, maxSinkQueueBytes);
         var dispatcher = new ReplyDispatcher(listener);
         operatorFeeds = new Feeds(
-                context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher, maxReplayQueueBytes);
+                context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher, options);
         relayedFeeds = gateway.getRelays().isEmpty()
                 ? null
                 : new Feeds(
@@ -55,7 +60,7 @@ final class ShardFeeds {
                         new RelaySelector(relayContext, gateway.getRelays(), cluster),
                         random,
                         dispatcher,
-                        maxReplayQueueBytes);
+                        options);
         relay = new FeedRelay(
                 relayedFeeds == null ? operatorFeeds : relayedFeeds, cluster, context.historyId(), context.clock());
     }

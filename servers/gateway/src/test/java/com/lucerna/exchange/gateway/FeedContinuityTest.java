@@ -114,8 +114,9 @@ class FeedContinuityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void deliversAllAvailableFillsThroughRandomResumesAndLinkFailures(int seed) {
+        fixture.operators.forEach(operator -> operator.feedPort.pageEventCount = seed > 8 ? seed : 0);
         record Observer(TestClient client, long fromPosition) {}
         var random = new SplittableRandom(seed);
         long oldestPosition = 50;
@@ -173,6 +174,23 @@ class FeedContinuityTest {
             }
         }
         return nextPosition;
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MARKET", "DEPTH"})
+    void sendsHeartbeatsForAQuietFeedAndNoneForAStalledOne(FeedKind feed) {
+        fixture.publishThrough(3);
+        TestClient subscriber = subscribe(feed, 0);
+        advanceWithHeartbeats(1, subscriber);
+        subscriber.takeReceived();
+        advanceWithHeartbeats(4, subscriber);
+        assertThat(subscriber.takeStreamHeartbeats()).hasSize(4).containsOnly(feed + " 4 1");
+
+        fixture.operators.forEach(operator -> operator.isFrozen = true);
+        advanceWithHeartbeats(1, subscriber);
+        subscriber.takeReceived();
+        advanceWithHeartbeats(4, subscriber);
+        assertThat(subscriber.takeStreamHeartbeats()).isEmpty();
     }
 
     @Test

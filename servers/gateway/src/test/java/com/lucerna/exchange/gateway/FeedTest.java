@@ -164,6 +164,26 @@ class FeedTest {
         assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isOne();
     }
 
+    @ParameterizedTest(name = "pageEventCount={0}")
+    @ValueSource(ints = {0, 100})
+    void deliversABurstThatExceedsTheQueueOfALiveSubscriber(int pageEventCount) {
+        fixture.operators.forEach(operator -> operator.feedPort.pageEventCount = pageEventCount);
+        TestClient client = subscribe(0);
+        client.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() - 100L;
+        publishThrough(1_000);
+        assertThat(client.takeReceived()).containsExactly("MARKET ACTIVE 1");
+        assertThat(fixture.getFeedOperator().feedPort.replayCount).isZero();
+
+        client.link.unreadBytes = 0;
+        fixture.advance(50);
+        publishThrough(1_001);
+        assertThat(client.takeReceived())
+                .isEqualTo(IntStream.rangeClosed(1, 1_001)
+                        .mapToObj(sequence -> "event " + sequence)
+                        .toList());
+        assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isOne();
+    }
+
     @Test
     void reportsAGapIfTheEventsOfAPausedReplayExpire() {
         publishThrough(1_000);
@@ -308,8 +328,9 @@ class FeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void deliversContiguousEventsThroughRandomResumesAndLinkFailures(int seed) {
+        fixture.operators.forEach(operator -> operator.feedPort.pageEventCount = seed > 8 ? seed : 0);
         var random = new SplittableRandom(seed);
         fixture.isFeedLinkServed = random::nextBoolean;
         List<TestClient> clients = new ArrayList<>();

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.gateway;
 
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatDecoder;
+import com.lucerna.exchange.protocol.Messages;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 
@@ -77,7 +79,19 @@ final class TestClient {
     List<String> takeReceived() {
         fixture.runUntilIdle();
         List<String> descriptions = link.flushedFrames.stream()
+                .filter(frame -> Messages.getTemplateId(frame, 0) != StreamHeartbeatDecoder.TEMPLATE_ID)
                 .map(frame -> TestMessages.describe(frame, 0))
+                .toList();
+        link.flushedFrames.clear();
+        return descriptions;
+    }
+
+    /** Returns the stream heartbeats, which {@link #takeReceived} omits, and discards the other frames. */
+    List<String> takeStreamHeartbeats() {
+        List<String> descriptions = link.flushedFrames.stream()
+                .filter(frame -> Messages.getTemplateId(frame, 0) == StreamHeartbeatDecoder.TEMPLATE_ID)
+                .map(frame -> Messages.wrapDecoder(new StreamHeartbeatDecoder(), frame, 0))
+                .map(heartbeat -> heartbeat.feed() + " " + heartbeat.nextSequence() + " " + heartbeat.subscribeNumber())
                 .toList();
         link.flushedFrames.clear();
         return descriptions;

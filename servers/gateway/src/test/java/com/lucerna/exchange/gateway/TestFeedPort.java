@@ -41,6 +41,9 @@ final class TestFeedPort {
     /** The last event that the loaded snapshot covers. Until a later one, the port holds no record of the stream. */
     long snapshotSequence = -1;
 
+    /** The most events of a page, or 0 for an operator of an earlier release, which takes the request for a subscription. */
+    int pageEventCount;
+
     long term = 1;
     long revocationPosition;
     /** Whether the events are fills instead. */
@@ -95,7 +98,7 @@ final class TestFeedPort {
                 while (!link.flushedFrames.isEmpty()) {
                     readFrame(link, link.flushedFrames.removeFirst());
                 }
-                sendEvents(link);
+                sendEvents(link, lastSequence);
             }
         }
     }
@@ -120,6 +123,13 @@ final class TestFeedPort {
                                 .nextSequence(isFills ? 0 : next)
                                 .hasGap(hasGap ? Flag.YES : Flag.NO)
                                 .position(next - 1)));
+                if (pageEventCount > 0 && wrapDecoder(new StreamSubscribeDecoder(), frame, 0).isPage() == Flag.YES) {
+                    sendEvents(link, Math.min(lastSequence, next + pageEventCount - 1));
+                    if (next > lastSequence) {
+                        sendRecords(link, lastSequence, lastSequence, new byte[0]);
+                    }
+                    nextSequences.put(link, 0L);
+                }
             }
             case StreamUnsubscribeDecoder.TEMPLATE_ID -> nextSequences.put(link, 0L);
             case LinkQueryDecoder.TEMPLATE_ID -> answerDepthQuery(link, wrapDecoder(new LinkQueryDecoder(), frame, 0));
@@ -154,22 +164,26 @@ final class TestFeedPort {
         link.deliver(TestOperator.encodeReply(linkQuery.readId(), lastSequence, replyMutator.apply(reply)));
     }
 
-    private void sendEvents(MemoryLink link) {
-        for (long next = nextSequences.get(link); next != 0 && next <= lastSequence; next++) {
+    private void sendEvents(MemoryLink link, long endSequence) {
+        for (long next = nextSequences.get(link); next != 0 && next <= endSequence; next++) {
             long sequence = next;
             byte[] record = encodeRecord(
                     isFills ? StreamKind.FILLS.value() : streamKind.value(),
                     MARKET_ID,
                     encode(new BookEventEncoder(), event -> event.sequence(sequence)));
-            link.deliver(encode(
-                    new StreamRecordsEncoder(),
-                    records -> records.position(sequence == lastSequence ? sequence : 0)
-                            .generation(1)
-                            .term(term)
-                            .logIndex(sequence)
-                            .revocationPosition(revocationPosition)
-                            .putRecords(record, 0, record.length)));
+            sendRecords(link, sequence == endSequence ? sequence : 0, sequence, record);
             nextSequences.put(link, next + 1);
         }
+    }
+
+    private void sendRecords(MemoryLink link, long position, long logIndex, byte[] record) {
+            link.deliver(encode(
+                    new StreamRecordsEncoder(),
+                    records -> records.position(position)
+                            .generation(1)
+                            .term(term)
+                            .logIndex(logIndex)
+                            .revocationPosition(revocationPosition)
+                            .putRecords(record, 0, record.length)));
     }
 }

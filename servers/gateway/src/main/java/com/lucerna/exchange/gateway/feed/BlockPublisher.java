@@ -7,10 +7,10 @@ final class BlockPublisher {
     private static final int MAX_POOLED_BLOCK_COUNT = 1_024;
 
     private final ArrayDeque<EventBlock> pool = new ArrayDeque<>();
-    private final ArrayDeque<SequencedStream> pendingStreams = new ArrayDeque<>();
+    private final ArrayDeque<ResumableStream> pendingStreams = new ArrayDeque<>();
 
     /** Returns an empty block, which {@code stream} will be asked to publish. */
-    EventBlock acquireBlock(SequencedStream stream) {
+    EventBlock acquireBlock(ResumableStream stream) {
         pendingStreams.add(stream);
         return pool.isEmpty() ? new EventBlock() : pool.removeLast();
     }
@@ -26,7 +26,7 @@ final class BlockPublisher {
     boolean publishBlocks() {
         boolean hasBlocks = !pendingStreams.isEmpty();
         while (!pendingStreams.isEmpty()) {
-            pendingStreams.removeFirst().publishBlock();
+            pendingStreams.removeFirst().publishBlocks();
         }
         return hasBlocks;
     }

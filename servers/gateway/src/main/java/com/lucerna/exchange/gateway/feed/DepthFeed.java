@@ -73,6 +73,12 @@ final class DepthFeed {
         }
 
         @Override
+        long findIdleCursor() {
+            boolean isCurrent = sentSequence >= 0 && sentSequence == market.snapshot.getSequence() && !market.isQueryRepeated;
+            return isCurrent ? sentSequence + 1 : NOT_IDLE;
+        }
+
+        @Override
         void remove() {
             market.subscribers.remove(this);
             countDemand(-1);
@@ -94,6 +100,8 @@ final class DepthFeed {
         final NavigableMap<Integer, Integer> countsByLevelCount = new TreeMap<>();
         boolean hasNewDemand;
         boolean hasNewSubscribers;
+        /** Whether a query has failed since the last snapshot. */
+        boolean isQueryRepeated;
         /** The time of the latest query that {@link #snapshot} covers. */
         long snapshotTimeNs;
 
@@ -178,6 +186,7 @@ final class DepthFeed {
 
     private void sendQuery(Market market, long nowNs) {
         market.hasNewDemand = false;
+        market.isQueryRepeated = market.snapshotTimeNs != market.queryTimeNs;
         market.queryIntervalNs = market.countsByQueryIntervalNs.firstKey();
         market.queryLevelCount = market.countsByLevelCount.lastKey();
         market.queryTimeNs = nowNs;
@@ -227,6 +236,7 @@ final class DepthFeed {
                     market.queryTimeNs + (isDeeper ? random.nextLong(market.queryIntervalNs) : market.queryIntervalNs);
             market.snapshot.update(buffer, offset, length, market.queryLevelCount);
             market.snapshotTimeNs = market.queryTimeNs;
+            market.isQueryRepeated = false;
             if (market.hasNewSubscribers) {
                 sendFirstSnapshots(market);
             }
@@ -312,6 +322,7 @@ final class DepthFeed {
             return false;
         }
         subscriber.sentSequence = snapshot.getSequence();
+        subscriber.hasNewOutput = true;
         subscriber.sink.sendEvents(snapshot.getBlock(subscriber.levelCount), 0);
         return true;
     }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.gateway.feed;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamSubscribeEncoder;
@@ -52,13 +53,23 @@ final class FeedChannel {
 
     /** Returns whether the request was sent, in which case a {@code StreamStart} follows unless the link closes. */
     boolean subscribe(StreamKind kind, int key, long fromSequence, long afterPosition) {
+        return sendSubscribe(kind, key, fromSequence, afterPosition, Flag.NO);
+    }
+
+    /** As {@link #subscribe}, for the events up to the next position that the link reports. */
+    boolean requestPage(StreamKind kind, int key, long fromSequence) {
+        return sendSubscribe(kind, key, fromSequence, 0, Flag.YES);
+    }
+
+    private boolean sendSubscribe(StreamKind kind, int key, long fromSequence, long afterPosition, Flag isPage) {
         if (link == null || !link.isOpen()) {
             return false;
         }
         link.send(link.begin(subscribeEncoder).stream(kind)
                 .key(key)
                 .fromSequence(fromSequence)
-                .afterPosition(afterPosition));
+                .afterPosition(afterPosition)
+.isPage(isPage));
         return true;
     }
 

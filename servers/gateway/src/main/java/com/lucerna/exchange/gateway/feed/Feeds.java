@@ -1,5 +1,7 @@
 package com.lucerna.exchange.gateway.feed;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -23,8 +25,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The feeds that a shard gets from one source at a time. It holds two links to that source: one for live events, and
- * one for replays and queries, whose volume therefore never delays a live event.
+ * The feeds that a shard gets from one source at a time. The streams' live events are spread over one or more links to that
+ * source. A further link carries pages and queries, whose volume therefore never delays a live event.
  */
 public final class Feeds {
     private static final long SELECTION_INTERVAL_NS = MILLISECONDS.toNanos(5);
@@ -38,20 +40,29 @@ public final class Feeds {
         void onFeedReply(long queryId, long position, DirectBuffer buffer, int offset, int length);
     }
 
-    private record SourceLinks(FeedSource source, OperatorLink live, OperatorLink bulk) {}
+    /**
+     * The sizes of these feeds.
+     *
+     * @param liveLinkCount the number of links for live events
+     * @param maxSinkQueueBytes the unread output above which a sink gets no events, and falls behind
+     */
+    public record Options(int liveLinkCount, long maxSinkQueueBytes) {}
+
+    /** {@code links} has the order of {@link #channels}. */
+    private record SourceLinks(FeedSource source, List<OperatorLink> links) {}
 
     private final OperatorLink.Context context;
     private final OperatorLink.Context relayContext;
     private final ClusterLinks cluster;
     private final QueryListener queryListener;
     private final OperatorLink.Handler handler = new Handler();
-    private final FeedChannel liveChannel = new FeedChannel();
+    private final List<FeedChannel> liveChannels;
+    private final List<FeedChannel> channels = new ArrayList<>();
     private final FeedChannel bulkChannel = new FeedChannel();
-    private final Long2ObjectHashMap<SequencedStream> streams = new Long2ObjectHashMap<>();
-    private final FillStream fills = new FillStream(liveChannel, bulkChannel);
+    private final Long2ObjectHashMap<ResumableStream> streams = new Long2ObjectHashMap<>();
     private final ArrayDeque<Runnable> sequenceQueryRetries = new ArrayDeque<>();
     private final BlockPublisher publisher = new BlockPublisher();
-    private final ReplayPacer replayPacer;
+    private final PageScheduler pages;
     private final DepthFeed depth;
     private final StallTimer stallTimer;
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
@@ -72,8 +83,11 @@ public final class Feeds {
             FeedSourceSelector selector,
             RandomGenerator random,
             QueryListener queryListener,
-            long maxReplayQueueBytes) {
-        replayPacer = new ReplayPacer(maxReplayQueueBytes);
+            Options options) {
+        pages = new PageScheduler(options.maxSinkQueueBytes(), random);
+        liveChannels = Stream.generate(FeedChannel::new).limit(options.liveLinkCount()).toList();
+        channels.addAll(liveChannels);
+        channels.add(bulkChannel);
         this.selector = selector;
         this.context = context;
         this.relayContext = relayContext;
@@ -84,21 +98,18 @@ public final class Feeds {
         stallTimer = new StallTimer(cluster, nextSelectionNs);
     }
 
-    /** Subscribes to a market or account stream from {@code fromSequence}, or from its next event if that is 0. */
+    /** Subscribes to a stream from {@code fromSequence}, or from its next event if that is 0. */
     public Subscription subscribeToStream(FeedSink sink, StreamKind kind, int key, long fromSequence) {
         long streamId = getStreamId(kind.value(), key);
-        SequencedStream stream = streams.get(streamId);
+        ResumableStream stream = streams.get(streamId);
         if (stream == null) {
-            stream = new SequencedStream(
-                    kind, key, liveChannel, bulkChannel, publisher, replayPacer, () -> streams.remove(streamId));
+            stream = new ResumableStream(
+                    kind, key, liveChannels.get(Math.floorMod(key, liveChannels.size())), bulkChannel, publisher, pages, () -> streams.remove(streamId));
             streams.put(streamId, stream);
         }
         return stream.subscribe(sink, fromSequence);
     }
 
-    public Subscription subscribeToFills(FeedSink sink, long fromPosition) {
-        return fills.subscribe(sink, fromPosition);
-    }
 
     public Subscription subscribeToDepth(FeedSink sink, int marketId, int levelCount, int intervalMs) {
         return depth.subscribe(
@@ -128,17 +139,21 @@ public final class Feeds {
     }
 
     public void flush() {
-        liveChannel.flush();
-        bulkChannel.flush();
+        pages.requestDuePages();
+        channels.forEach(FeedChannel::flush);
     }
 
-    /** Returns the position in the latest status that arrived among the live events. */
+    /** Returns the lowest position in the latest statuses that arrived among the live events. */
     long getSourcePosition() {
-        return liveChannel.getSourcePosition();
+        long position = Long.MAX_VALUE;
+        for (FeedChannel channel : liveChannels) {
+            position = Math.min(position, channel.getSourcePosition());
+        }
+        return position;
     }
 
     boolean isWorking(long nowNs) {
-        return liveChannel.isResponsive(nowNs) && bulkChannel.isResponsive(nowNs);
+        return channels.stream().allMatch(channel -> channel.isResponsive(nowNs));
     }
 
     /** Serves one sink's depth subscriptions if {@code isIdle} or if they are overdue, and returns their count. */
@@ -158,12 +173,10 @@ public final class Feeds {
         }
         nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
         updateSource(nowNs);
-        liveChannel.pollTimers(nowNs);
-        bulkChannel.pollTimers(nowNs);
+        channels.forEach(channel -> channel.pollTimers(nowNs));
         stallTimer.addSample(isWorking(nowNs), getSourcePosition(), nowNs);
         depth.sendDueQueries(nowNs);
-        fills.reportProgress();
-        replayPacer.resumeReplays();
+        pages.scheduleRetry();
         while (!sequenceQueryRetries.isEmpty()) {
             sequenceQueryRetries.removeFirst().run();
         }
@@ -181,26 +194,24 @@ public final class Feeds {
         }
         FeedSource nextSource = Objects.equals(selected, source) ? selector.getStandbySource() : selected;
         if (nextLinks != null && !nextLinks.source().equals(nextSource)) {
-            nextLinks.live().disconnect("it is no longer the next feed source");
-            nextLinks.bulk().disconnect("it is no longer the next feed source");
+            nextLinks.links().forEach(link -> link.disconnect("it is no longer the next feed source"));
             nextLinks = null;
         }
         if (nextSource == null) {
             return;
         }
         if (nextLinks == null) {
-            nextLinks = new SourceLinks(nextSource, createLink(nextSource), createLink(nextSource));
+            nextLinks = new SourceLinks(nextSource, channels.stream().map(_ -> createLink(nextSource)).toList());
         }
-        SourceLinks links = nextLinks;
-        links.live().pollTimers(nowNs);
-        links.bulk().pollTimers(nowNs);
-        if (nextSource.equals(selected) && links.live().isOpen() && links.bulk().isOpen()) {
+        List<OperatorLink> links = nextLinks.links();
+        links.forEach(link -> link.pollTimers(nowNs));
+        if (nextSource.equals(selected) && links.stream().allMatch(OperatorLink::isOpen)) {
             source = nextSource;
             nextLinks = null;
-            liveChannel.replaceLink(links.live());
-            bulkChannel.replaceLink(links.bulk());
-            handler.onOpen(links.live());
-            handler.onOpen(links.bulk());
+            for (int index = 0; index < links.size(); index++) {
+                channels.get(index).replaceLink(links.get(index));
+            }
+            links.forEach(handler::onOpen);
         }
     }
 
@@ -219,7 +230,8 @@ public final class Feeds {
 
     private void onRecords(OperatorLink link, FeedChannel channel, StreamRecordsDecoder records) {
         if (!cluster.isTermCurrent(records.generation(), records.term())) {
-            if (records.recordsLength() > 0) {
+            // Without the position that ends a page, a later one would claim the events after that page.
+            if (records.recordsLength() > 0 || (channel.equals(bulkChannel) && pages.hasStartedPage())) {
                 link.disconnect("its records are of the superseded term=" + records.term());
             }
             return;
@@ -235,67 +247,72 @@ public final class Feeds {
             int route = OutputRecord.getRoute(buffer, offset);
             int messageOffset = offset + OutputRecord.HEADER_BYTES;
             int messageLength = OutputRecord.getMessageLength(buffer, offset);
-            if (route == StreamKind.FILLS.value()) {
-                fills.onEvent(channel, buffer, messageOffset, messageLength);
-            } else {
-                SequencedStream stream = streams.get(getStreamId(route, OutputRecord.getKey(buffer, offset)));
-                if (stream != null) {
-                    stream.onEvent(
-                            channel, OutputRecord.getSequence(buffer, offset), buffer, messageOffset, messageLength);
-                }
+            int key = route == StreamKind.FILLS.value() ? 0 : OutputRecord.getKey(buffer, offset);
+            ResumableStream stream = streams.get(getStreamId(route, key));
+            if (stream != null) {
+                stream.onEvent(channel, OutputRecord.getSequence(buffer, offset), buffer, messageOffset, messageLength);
             }
             offset = messageOffset + messageLength;
         }
+        if (records.position() != 0) {
+            onPosition(channel, records.position());
+        }
+    }
+
+    private void onPosition(FeedChannel channel, long position) {
         // A relay's position covers only the fills.
-        channel.advancePosition(isRelay(link.getIdentity()) ? 0 : records.position());
-        fills.onPosition(channel, records.position());
+        channel.advancePosition(channel.isConnectedToRelay() ? 0 : position);
+        ResumableStream fills = streams.get(getStreamId(StreamKind.FILLS.value(), 0));
+        if (channel.equals(bulkChannel)) {
+            pages.onPosition(channel, position);
+        } else if (fills != null) {
+            fills.onPosition(channel, position);
+        }
     }
 
     private void onStart(FeedChannel channel, StreamStartDecoder start) {
-        boolean hasGap = start.hasGap() == Flag.YES;
-        if (start.stream() == StreamKind.FILLS) {
-            // A relay names the first position, and an operator the one before it.
-            boolean hasPosition = !channel.isConnectedToRelay() && start.position() != 0;
-            fills.onStart(channel, hasPosition ? start.position() + 1 : start.nextSequence(), hasGap);
-            return;
-        }
-        SequencedStream stream = streams.get(getStreamId(start.streamRaw(), start.key()));
+        boolean isFills = start.stream() == StreamKind.FILLS;
+        ResumableStream stream = streams.get(getStreamId(start.streamRaw(), isFills ? 0 : start.key()));
         if (stream != null) {
-            stream.onStart(channel, start.nextSequence(), hasGap);
+            // For fills, a relay names the first position, and an operator the one before it.
+            long cursor = isFills ? Math.max(start.nextSequence(), start.position() + 1) : start.nextSequence();
+            stream.onStart(channel, cursor, start.hasGap() == Flag.YES);
         }
     }
 
-    private void onReply(FeedChannel channel, LinkReplyDecoder reply) {
+    private void onReply(LinkReplyDecoder reply) {
         int offset = reply.limit() + LinkReplyDecoder.replyHeaderLength();
         int length = cluster.getReleasableLength(reply);
         if (DepthFeed.ownsQuery(reply.readId())) {
             depth.onReply(reply.readId(), reply.buffer(), offset, length);
         } else if (SequenceQuery.ownsQuery(reply.readId())) {
-            onSequenceReply(channel, reply.readId(), reply.buffer(), offset, length);
+            onSequenceReply(reply.readId(), reply.buffer(), offset, length);
         } else {
             queryListener.onFeedReply(reply.readId(), reply.position(), reply.buffer(), offset, length);
         }
     }
 
-    private void onSequenceReply(FeedChannel channel, long queryId, DirectBuffer buffer, int offset, int length) {
-        SequencedStream stream = streams.get(SequenceQuery.getStreamId(queryId));
+    private void onSequenceReply(long queryId, DirectBuffer buffer, int offset, int length) {
+        ResumableStream stream = streams.get(SequenceQuery.getStreamId(queryId));
         if (stream == null) {
             return;
         }
         if (length == 0) {
-            sequenceQueryRetries.add(() -> stream.sendSequenceQuery(channel));
+            sequenceQueryRetries.add(stream::sendSequenceQuery);
         } else {
-            stream.onNextSequence(channel, SequenceQuery.decodeNextSequence(buffer, offset));
+            stream.onNextSequence(SequenceQuery.decodeNextSequence(buffer, offset));
         }
     }
 
     private final class Handler implements OperatorLink.Handler {
         /** Returns null for a link to the next source. */
         private @Nullable FeedChannel findChannel(OperatorLink link) {
-            if (liveChannel.owns(link)) {
-                return liveChannel;
+            for (FeedChannel channel : channels) {
+                if (channel.owns(link)) {
+                    return channel;
+                }
             }
-            return bulkChannel.owns(link) ? bulkChannel : null;
+            return null;
         }
 
         @Override
@@ -311,7 +328,6 @@ public final class Feeds {
             }
 
             streams.values().forEach(stream -> stream.onChannelOpen(channel));
-            fills.onChannelOpen(channel);
             if (channel.equals(bulkChannel)) {
                 depth.onChannelOpen(context.clock().nanoTime());
                 queryListener.onFeedLinkOpen();
@@ -332,7 +348,7 @@ public final class Feeds {
                     clusterLoad = new ClusterLoad(load.requestsPerSecond(), load.shardCount());
                 }
                 case StreamStartDecoder.TEMPLATE_ID -> onStart(channel, wrapDecoder(startDecoder, buffer, offset));
-                case LinkReplyDecoder.TEMPLATE_ID -> onReply(channel, wrapDecoder(replyDecoder, buffer, offset));
+                case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
                 default -> {
                     // A status only shows that the link is alive.
                 }
@@ -345,10 +361,9 @@ public final class Feeds {
             if (channel == null) {
                 return;
             }
-            for (SequencedStream stream : new ArrayList<>(streams.values())) {
+            for (ResumableStream stream : new ArrayList<>(streams.values())) {
                 stream.onChannelClose(channel);
             }
-            fills.onChannelClose(channel);
             channel.resetPosition();
         }
     }

@@ -16,7 +16,7 @@ final class Stream {
     long lastPosition;
     FeedLink[] subscribers = NO_SUBSCRIBERS;
 
-    /** The addresses of the records that end a chunk, oldest first, or null before the first. A long replay reads by chunks. */
+    /** The addresses of the records that end a chunk, oldest first, or null before the first. A page is one chunk. */
     @Nullable
     LongArrayQueue chunkEnds;
 

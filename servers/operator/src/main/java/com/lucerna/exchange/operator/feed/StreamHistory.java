@@ -51,6 +51,10 @@ final class StreamHistory {
         if (endAddress + storedBytes > blockEndAddress) {
             startBlock(position);
         }
+        // A page of fills is identified by positions, so a chunk never ends within one.
+        if (stream.openChunkSize >= CHUNK_RECORD_COUNT && position != stream.lastPosition) {
+            closeChunk(stream);
+        }
         int ringOffset = getRingOffset(endAddress);
         ring.putLong(ringOffset, stream.lastAddress);
         ring.putLong(ringOffset + POSITION_OFFSET, position);
@@ -58,9 +62,7 @@ final class StreamHistory {
         stream.lastAddress = endAddress;
         stream.lastPosition = position;
         endAddress += storedBytes;
-        if (++stream.openChunkSize == CHUNK_RECORD_COUNT) {
-            closeChunk(stream);
-        }
+        stream.openChunkSize++;
     }
 
     private void closeChunk(Stream stream) {
@@ -69,7 +71,7 @@ final class StreamHistory {
         }
         stream.chunkEnds.addLong(stream.lastAddress);
         stream.openChunkSize = 0;
-        while (stream.chunkEnds.peekLong() < firstValidAddress) {
+        while (!stream.chunkEnds.isEmpty() && stream.chunkEnds.peekLong() < firstValidAddress) {
             stream.chunkEnds.pollLong();
         }
     }
@@ -85,17 +87,16 @@ final class StreamHistory {
 
     /**
      * Collects, newest first, the addresses of the records from {@code fromSequence} or, if that is 0, after {@code
-     * afterPosition}. Returns false if some may be missing. Of more than {@code maxReplayRecordCount} records it may
-     * collect only the oldest chunk, after which {@link #collectNextChunk} continues.
+     * afterPosition}. Returns false if some may be missing. A page ends with the oldest chunk that the subscriber lacks.
      *
      * @param afterPosition a position through which the subscriber holds the stream; 0 if it holds nothing
      */
-    boolean collectReplay(Stream stream, long fromSequence, long afterPosition, LongArrayList addresses) {
+    boolean collectReplay(Stream stream, long fromSequence, long afterPosition, boolean isPage, LongArrayList addresses) {
         boolean hasRecords = stream.lastAddress != Stream.NO_RECORD;
         if (hasRecords && isHeld(stream.lastSequence, stream.lastPosition, fromSequence, afterPosition)) {
             return true;
         }
-        long lastAddress = selectLastAddress(stream, fromSequence, afterPosition);
+        long lastAddress = isPage ? findChunkEnd(stream, fromSequence, afterPosition, 0) : stream.lastAddress;
         for (long address = lastAddress; address >= firstValidAddress; address = getPreviousAddress(address)) {
             long sequence = getSequence(address);
             if (isHeld(sequence, getPosition(address), fromSequence, afterPosition)) {
@@ -110,47 +111,28 @@ final class StreamHistory {
         return !isSequenceMissing && completeAfterPosition <= afterPosition;
     }
 
-    /** Returns the end of the oldest chunk that the subscriber lacks if the replay may be long, and otherwise the newest record. */
-    private long selectLastAddress(Stream stream, long fromSequence, long afterPosition) {
-        if (stream.chunkEnds == null) {
-            return stream.lastAddress;
-        }
-        long laterChunkCount = stream.chunkEnds.size();
-        for (var ends = stream.chunkEnds.iterator(); ends.hasNext(); laterChunkCount--) {
-            long end = ends.nextValue();
-            if (end >= firstValidAddress && !isHeld(getSequence(end), getPosition(end), fromSequence, afterPosition)) {
-                // The subscriber may lack only the last record of this chunk.
-                boolean isLong =
-                        (laterChunkCount - 1) * CHUNK_RECORD_COUNT + stream.openChunkSize >= maxReplayRecordCount;
-                return isLong ? end : stream.lastAddress;
+    /** Returns whether the subscriber lacks more than {@code maxReplayRecordCount} records, counted in whole chunks. */
+    boolean isReplayLong(Stream stream, long fromSequence, long afterPosition) {
+        int maxChunkCount = Math.ceilDiv(maxReplayRecordCount, CHUNK_RECORD_COUNT);
+        return findChunkEnd(stream, fromSequence, afterPosition, maxChunkCount) != stream.lastAddress;
+    }
+
+    /** Returns the end of the chunk at {@code chunkIndex} among those that the subscriber lacks, or else the newest record. */
+    private long findChunkEnd(Stream stream, long fromSequence, long afterPosition, int chunkIndex) {
+        if (stream.chunkEnds != null) {
+            int index = 0;
+            for (var ends = stream.chunkEnds.iterator(); ends.hasNext(); ) {
+                long end = ends.nextValue();
+                if (end >= firstValidAddress
+                        && !isHeld(getSequence(end), getPosition(end), fromSequence, afterPosition)
+                        && index++ == chunkIndex) {
+                    return end;
+                }
             }
         }
         return stream.lastAddress;
     }
 
-    /**
-     * Collects, newest first, the addresses of the records after {@code sentAddress} through the end of their chunk or the
-     * newest record. Returns false if some have been overwritten.
-     */
-    boolean collectNextChunk(Stream stream, long sentAddress, LongArrayList addresses) {
-        long address = stream.lastAddress;
-        if (stream.chunkEnds != null) {
-            for (var ends = stream.chunkEnds.iterator(); ends.hasNext(); ) {
-                long end = ends.nextValue();
-                if (end > sentAddress) {
-                    address = end;
-                    break;
-                }
-            }
-        }
-        for (; address > sentAddress; address = getPreviousAddress(address)) {
-            if (address < firstValidAddress) {
-                return false;
-            }
-            addresses.addLong(address);
-        }
-        return true;
-    }
 
     private static boolean isHeld(long sequence, long position, long fromSequence, long afterPosition) {
         return fromSequence > 0 ? sequence < fromSequence : position <= afterPosition;

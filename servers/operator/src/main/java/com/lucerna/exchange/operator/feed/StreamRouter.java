@@ -94,21 +94,17 @@ final class StreamRouter {
      * Answers a {@code StreamSubscribe} with a {@code StreamStart} and the replay; see link.xml. Returns the number of
      * records visited, which it may not have sent.
      */
-    int startStream(FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition) {
+    int startStream(FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition, boolean isPage) {
         Stream stream = getStream(kind, key);
         boolean isFills = kind == StreamKind.FILLS;
         replayAddresses.clear();
+        long firstSequence = isFills ? 0 : fromSequence;
+        long heldPosition = isFills && fromSequence > 0 ? fromSequence - 1 : afterPosition;
+        // An account's long replay would delay the results on its trading connection, and the archive serves it.
+        boolean isLengthLimited = !isPage || kind == StreamKind.ACCOUNT;
         boolean isComplete = (fromSequence <= 0 && afterPosition <= 0)
-                || history.collectReplay(
-                        stream,
-                        isFills ? 0 : fromSequence,
-                        isFills && fromSequence > 0 ? fromSequence - 1 : afterPosition,
-                        replayAddresses);
-        // A gateway resumes the fills from the positions of whole links, which a long replay does not report.
-        // An account's replay would delay the results on its trading connection, and the archive serves it in pages.
-        isComplete &= kind == StreamKind.MARKET
-                || replayAddresses.isEmpty()
-                || replayAddresses.getLong(0) == stream.lastAddress;
+                || (!(isLengthLimited && history.isReplayLong(stream, firstSequence, heldPosition))
+                        && history.collectReplay(stream, firstSequence, heldPosition, isPage, replayAddresses));
         int replayCount = isComplete ? replayAddresses.size() : 0;
         long nextSequence = stream.lastAddress == Stream.NO_RECORD ? 0 : stream.lastSequence + 1;
         long completePosition = position;
@@ -126,39 +122,19 @@ final class StreamRouter {
                 .position(completePosition);
         writer.send(subscriber.getLink(), startEncoder);
         subscriber.unsubscribe(stream);
-        sendReplay(subscriber, stream, replayCount);
-        return replayAddresses.size();
-    }
-
-    /** Sends the next chunk of one long replay, and returns whether there was one. A link whose records are overwritten is closed. */
-    boolean continueReplay(FeedLink subscriber) {
-        Map.Entry<Stream, Long> replay = subscriber.pollReplay();
-        if (replay == null) {
-            return false;
-        }
-        replayAddresses.clear();
-        if (history.collectNextChunk(replay.getKey(), replay.getValue(), replayAddresses)) {
-            sendReplay(subscriber, replay.getKey(), replayAddresses.size());
-        } else {
-            subscriber.unsubscribeAll();
-            subscriber.getLink().close();
-        }
-        return true;
-    }
-
-    /** Sends {@code replayCount} collected records, and subscribes to the live ones unless earlier ones remain. */
-    private void sendReplay(FeedLink subscriber, Stream stream, int replayCount) {
         for (int i = replayCount - 1; i >= 0; i--) {
             history.copyRecord(replayAddresses.getLong(i), subscriber);
         }
-        if (subscriber.hasUnsentRecords()) {
-            subscriber.sendRecords(0);
-        }
-        if (replayCount == 0 || replayAddresses.getLong(0) == stream.lastAddress) {
-            subscriber.subscribe(stream);
+        if (isPage) {
+            boolean isLast = replayCount == 0 || replayAddresses.getLong(0) == stream.lastAddress;
+            subscriber.sendRecords(isLast ? position : history.getPosition(replayAddresses.getLong(0)));
         } else {
-            subscriber.addReplay(stream, replayAddresses.getLong(0));
+            subscriber.subscribe(stream);
+            if (replayCount > 0) {
+                subscriber.sendRecords(position);
+            }
         }
+        return replayAddresses.size();
     }
 
     void stopStream(FeedLink subscriber, StreamKind kind, int key) {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.feed;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -94,77 +96,47 @@ class FeedAgentTest {
         assertThat(link.isOpen()).isTrue();
     }
 
-    @Test
-    void sendsALongReplayInChunksAndThenTheLiveRecords() {
-        releaseSlots(10, RECORD_COUNT);
-        publishAllSlots();
-        var subscriber = new Subscriber();
-        sendFrame(openLink(subscriber), encodeSubscribe());
-
-        for (int cycle = 0; cycle < 100; cycle++) {
-            long previousSequence = subscriber.lastSequence;
-            releaseSlots(1, 10);
-            nowNs += ServingStatus.INTERVAL_NS;
-            agent.doWork();
-            gateway.poll();
-            assertThat(subscriber.lastSequence - previousSequence)
-                    .isLessThanOrEqualTo(2 * StreamHistory.CHUNK_RECORD_COUNT);
-            if (subscriber.lastSequence < sequence) {
-                assertThat(subscriber.claimedPosition)
-                        .as("the position claimed during the replay")
-                        .isZero();
-            }
-        }
-
-        assertThat(subscriber.hasGap).isFalse();
-        assertThat(subscriber.lastSequence).isEqualTo(sequence);
-        assertThat(subscriber.claimedPosition).isEqualTo(pipeline.getPublishedCount());
-    }
-
-    @Test
-    void endsALongReplayAtAnUnsubscribe() {
-        releaseSlots(10, RECORD_COUNT);
+    @ParameterizedTest
+    @EnumSource(names = {"MARKET", "FILLS"})
+    void replaysEveryRecordThatItHoldsInPages(StreamKind kind) {
+        templateId = FillEventDecoder.TEMPLATE_ID;
+        int recordsPerSlot = 1_000;
+        releaseSlots(200, recordsPerSlot);
         publishAllSlots();
         var subscriber = new Subscriber();
         Link link = openLink(subscriber);
-        sendFrame(link, encodeSubscribe());
-        sendFrame(
-                link,
-                copyMessage(writer.begin(new StreamUnsubscribeEncoder()).stream(StreamKind.MARKET)
-                        .key(MARKET_ID)));
-        for (int cycle = 0; cycle < 100; cycle++) {
+
+        while (subscriber.lastSequence < sequence) {
+            long previousSequence = subscriber.lastSequence;
+            long cursor = kind == StreamKind.FILLS ? subscriber.claimedPosition : previousSequence;
+            sendFrame(
+                    link,
+                    copyMessage(writer.begin(new StreamSubscribeEncoder()).stream(kind)
+                            .key(MARKET_ID)
+                            .fromSequence(cursor + 1)
+                            .isPage(Flag.YES)));
             agent.doWork();
+            agent.doWork();
+            gateway.poll();
+            assertThat(subscriber.hasGap).isFalse();
+            assertThat(subscriber.lastSequence - previousSequence)
+                    .isBetween(1L, (long) StreamHistory.CHUNK_RECORD_COUNT + recordsPerSlot);
+            assertThat(subscriber.claimedPosition * recordsPerSlot).isEqualTo(subscriber.lastSequence);
         }
-        gateway.poll();
 
-        assertThat(subscriber.lastSequence).isEqualTo(StreamHistory.CHUNK_RECORD_COUNT);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "kb23-long-replay", message = "a gap in fills that the history holds")
-    void replaysEveryFillThatItHolds() {
-        templateId = FillEventDecoder.TEMPLATE_ID;
-        releaseSlots(10, RECORD_COUNT);
+        releaseSlots(1, 1);
         publishAllSlots();
-        var subscriber = new Subscriber();
-        sendFrame(
-                openLink(subscriber),
-                copyMessage(writer.begin(new StreamSubscribeEncoder()).stream(StreamKind.FILLS)
-                        .fromSequence(1)
-                        .afterPosition(0)));
-        agent.doWork();
         gateway.poll();
-
-        assertThat(subscriber.hasGap)
-                .as("a gap in fills that the history holds")
-                .isFalse();
+        assertThat(subscriber.lastSequence).as("a page starts no subscription").isEqualTo(sequence - 1);
     }
+
+
 
     /** It shares the trading connection, where a long replay would delay every result and heartbeat. */
     @Test
     void answersALongReplayOfAnAccountWithAGap() {
         route = OutputRecord.ROUTE_ACCOUNT;
-        releaseSlots(10, RECORD_COUNT);
+        releaseSlots(200, 1_000);
         publishAllSlots();
         var subscriber = new Subscriber();
         sendFrame(
@@ -172,7 +144,7 @@ class FeedAgentTest {
                 copyMessage(writer.begin(new StreamSubscribeEncoder()).stream(StreamKind.ACCOUNT)
                         .key(MARKET_ID)
                         .fromSequence(1)
-                        .afterPosition(0)));
+                        .isPage(Flag.YES)));
         agent.doWork();
         gateway.poll();
 

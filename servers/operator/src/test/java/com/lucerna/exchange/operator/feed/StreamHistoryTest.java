@@ -46,7 +46,7 @@ class StreamHistoryTest {
             long fromSequence = random.nextBoolean() ? heldCount + 1 : 0;
 
             var addresses = new LongArrayList();
-            if (history.collectReplay(streams[index], fromSequence, afterPosition, addresses)) {
+            if (history.collectReplay(streams[index], fromSequence, afterPosition, false, addresses)) {
                 assertThat(addresses
                                 .longStream()
                                 .map(history::getSequence)
@@ -68,11 +68,11 @@ class StreamHistoryTest {
     @Test
     void reportsAGapForPositionsThatWereSkipped() {
         history.restartAfter(100);
-        assertThat(history.collectReplay(new Stream(), 0, 99, new LongArrayList()))
+        assertThat(history.collectReplay(new Stream(), 0, 99, false, new LongArrayList()))
                 .isFalse();
-        assertThat(history.collectReplay(new Stream(), 5, 0, new LongArrayList()))
+        assertThat(history.collectReplay(new Stream(), 5, 0, false, new LongArrayList()))
                 .isFalse();
-        assertThat(history.collectReplay(new Stream(), 5, 100, new LongArrayList()))
+        assertThat(history.collectReplay(new Stream(), 5, 100, false, new LongArrayList()))
                 .isTrue();
     }
 
@@ -83,13 +83,13 @@ class StreamHistoryTest {
         for (long sequence = 1; sequence <= MAX_REPLAY_COUNT + 1; sequence++) {
             appendRecord(largeHistory, stream, sequence, sequence);
         }
-        assertThat(largeHistory.collectReplay(stream, 1, 0, new LongArrayList()))
+        assertThat(largeHistory.collectReplay(stream, 1, 0, false, new LongArrayList()))
                 .as("a replay of records that the history holds")
                 .isTrue();
     }
 
     @Test
-    void continuesALongReplayChunkByChunkUntilItsRecordsAreOverwritten() {
+    void replaysPageByPageUntilItsRecordsAreOverwritten() {
         var largeHistory = new StreamHistory(1 << 20, MAX_REPLAY_COUNT);
         var stream = new Stream();
         int chunkSize = StreamHistory.CHUNK_RECORD_COUNT;
@@ -97,19 +97,18 @@ class StreamHistoryTest {
                 .forEach(sequence -> appendRecord(largeHistory, stream, sequence, sequence));
 
         var first = new LongArrayList();
-        assertThat(largeHistory.collectReplay(stream, chunkSize, 0, first)).isTrue();
+        assertThat(largeHistory.collectReplay(stream, chunkSize, 0, true, first)).isTrue();
         assertThat(first.longStream().map(largeHistory::getSequence).toArray()).containsExactly(chunkSize);
         var second = new LongArrayList();
-        assertThat(largeHistory.collectNextChunk(stream, first.getLong(0), second))
-                .isTrue();
+        assertThat(largeHistory.collectReplay(stream, chunkSize + 1L, 0, true, second)).isTrue();
         assertThat(second.size()).isEqualTo(chunkSize);
         assertThat(largeHistory.getSequence(second.getLong(0))).isEqualTo(2L * chunkSize);
 
         LongStream.rangeClosed(3L * chunkSize + 1, 10L * chunkSize)
                 .forEach(sequence -> appendRecord(largeHistory, stream, sequence, sequence));
-        assertThat(largeHistory.collectNextChunk(stream, second.getLong(0), new LongArrayList()))
+        assertThat(largeHistory.collectReplay(stream, 2L * chunkSize + 1, 0, true, new LongArrayList()))
                 .isFalse();
-        assertThat(largeHistory.collectReplay(stream, 1, 0, new LongArrayList()))
+        assertThat(largeHistory.collectReplay(stream, 1, 0, false, new LongArrayList()))
                 .isFalse();
     }
 

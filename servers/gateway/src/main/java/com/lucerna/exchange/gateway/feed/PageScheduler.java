@@ -1,0 +1,128 @@
+package com.lucerna.exchange.gateway.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import com.lucerna.exchange.gateway.feed.ResumableStream.Subscriber;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.random.RandomGenerator;
+
+/** Requests pages for the subscribers that are behind, as fast as their sinks read. A sink's subscribers take turns. */
+final class PageScheduler {
+    /** A page has about 256 KiB, so the pages in flight fit between the two limits of a sink's queue. */
+    private static final int MAX_PAGES_PER_SINK = 16;
+
+    private static final class SinkReplays {
+        final FeedSink sink;
+        final SequencedSet<Subscriber> waitingSubscribers = new LinkedHashSet<>();
+        int pageCount;
+
+        SinkReplays(FeedSink sink) {
+            this.sink = sink;
+        }
+    }
+
+    private final Map<FeedSink, SinkReplays> replaysBySink = new LinkedHashMap<>();
+    private final SequencedSet<ResumableStream> startedStreams = new LinkedHashSet<>();
+    private final long maxQueuedBytes;
+    private final RandomGenerator random;
+    private boolean isRequestDue;
+
+    PageScheduler(long maxQueuedBytes, RandomGenerator random) {
+        this.maxQueuedBytes = maxQueuedBytes;
+        this.random = random;
+    }
+
+    /** Returns whether {@code sink} may get another block. */
+    boolean hasRoom(FeedSink sink) {
+        return sink.getQueuedBytes() <= maxQueuedBytes;
+    }
+
+    void addSubscriber(Subscriber subscriber) {
+        if (!subscriber.isScheduled) {
+            subscriber.isScheduled = true;
+            isRequestDue = true;
+            replaysBySink
+                    .computeIfAbsent(subscriber.sink, SinkReplays::new)
+                    .waitingSubscribers
+                    .add(subscriber);
+        }
+    }
+
+    /** Forgets a cancelled subscriber, unless its page is in flight. */
+    void removeSubscriber(Subscriber subscriber) {
+        if (subscriber.isScheduled) {
+            requireNonNull(replaysBySink.get(subscriber.sink)).waitingSubscribers.remove(subscriber);
+        }
+    }
+
+    /** Without progress, the source lags or the sink is full, and the next request waits for {@link #scheduleRetry}. */
+    void completePage(Subscriber reader, boolean hasProgress) {
+        SinkReplays replays = requireNonNull(replaysBySink.get(reader.sink));
+        startedStreams.remove(reader.getStream());
+        replays.pageCount--;
+        reader.isScheduled = reader.isBehind();
+        if (reader.isScheduled) {
+            replays.waitingSubscribers.add(reader);
+        }
+        isRequestDue |= hasProgress;
+    }
+
+    /** A position on the channel of the pages ends each page that has started. */
+    void onPosition(FeedChannel channel, long position) {
+        while (!startedStreams.isEmpty()) {
+            startedStreams.removeFirst().onPosition(channel, position);
+        }
+    }
+
+    void recordPageStart(ResumableStream stream) {
+        startedStreams.add(stream);
+    }
+
+    boolean hasStartedPage() {
+        return !startedStreams.isEmpty();
+    }
+
+    void scheduleRetry() {
+        isRequestDue = !replaysBySink.isEmpty();
+    }
+
+    /** A stream has one page in flight, which serves every cursor in its range. A random order of the sinks starves none. */
+    void requestDuePages() {
+        if (!isRequestDue) {
+            return;
+        }
+        isRequestDue = false;
+        List<SinkReplays> candidates = new ArrayList<>(replaysBySink.values());
+        Collections.shuffle(candidates, random);
+        for (SinkReplays replays : candidates) {
+            if (replays.sink.getQueuedBytes() <= maxQueuedBytes / 4) {
+                requestPages(replays);
+            }
+            if (replays.pageCount == 0 && replays.waitingSubscribers.isEmpty()) {
+                replaysBySink.remove(replays.sink);
+            }
+        }
+    }
+
+    private static void requestPages(SinkReplays replays) {
+        for (int count = replays.waitingSubscribers.size();
+                count > 0 && replays.pageCount < MAX_PAGES_PER_SINK;
+                count--) {
+            Subscriber subscriber = replays.waitingSubscribers.removeFirst();
+            if (!subscriber.isBehind()) {
+                subscriber.isScheduled = false;
+            } else if (subscriber.tryRequestPage()) {
+                replays.pageCount++;
+            } else {
+                replays.waitingSubscribers.add(subscriber);
+            }
+        }
+    }
+}
