@@ -1,7 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.client.connection.GatewayConnector;
-import com.lucerna.exchange.client.stream.StreamEvents;
+import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -53,7 +52,6 @@ public final class AsyncSession {
     private final Long2ObjectHashMap<CompletableFuture<CommandResult>> pendingCommands = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<PendingQuery<?>> pendingQueries = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<BookSynchronizer> books = new Int2ObjectHashMap<>();
-    private final List<SessionListener> accountListeners = new CopyOnWriteArrayList<>();
     private long lastReadPosition;
     private String lastDisconnectReason = "no gateway has answered";
 
@@ -68,7 +66,6 @@ public final class AsyncSession {
         this.group = group;
         this.observer = observer;
         this.session = group.createSession(options, new Dispatcher());
-        session.setUnsubscribeHandler(this::removeConsumers);
         if (shouldConnect) {
             session.connect();
         }
@@ -175,53 +172,30 @@ public final class AsyncSession {
      * Keeps a market's book from its full feed, and calls {@code onUpdate} after each change while it is complete. An
      * unknown market is reported to the listener as a rejected subscription. Several callbacks and a subscription can share a market.
      */
-    public void watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
+    public Subscription watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
         BookSynchronizer book = books.get(marketId);
         if (book == null) {
-            book = new BookSynchronizer(this, group, marketId, () -> reportRejection(FeedKind.MARKET, marketId));
+            book = new BookSynchronizer(this, group, marketId, () -> books.remove(marketId));
             books.put(marketId, book);
             book.restartSnapshot();
         }
-        book.addUpdateHandler(onUpdate);
-    }
-
-    /** A consumer can exist without a subscription, while it reads a snapshot or waits to repeat a rejected attempt. */
-    private void removeConsumers(FeedKind feed, int marketId) {
-        if (feed == FeedKind.MARKET) {
-            removeBook(marketId);
-        } else if (feed == FeedKind.ACCOUNT) {
-            accountListeners.clear();
-        }
-    }
-
-    private void removeBook(int marketId) {
-        BookSynchronizer book = books.remove(marketId);
-        if (book != null) {
-            book.abandonSnapshot();
-        }
-    }
-
-    private void reportRejection(FeedKind feed, int marketId) {
-        if (feed == FeedKind.MARKET) {
-            removeBook(marketId);
-        }
-        observer.onSubscription(feed, marketId, false);
+        return book.addUpdateHandler(onUpdate);
     }
 
     /**
      * Subscribes to a stream from its next event, and returns a future that completes once the stream runs. It fails with
      * {@code QueryRejected} if the gateway rejects the subscription, and with {@code Refused} after {@code timeoutMs}; the
-     * subscription is then withdrawn unless another call shares it.
+     * subscription is then closed.
      */
-    public CompletableFuture<Void> startSubscription(FeedKind feed, int marketId, long timeoutMs) {
+    public CompletableFuture<Subscription> startSubscription(FeedKind feed, int marketId, long timeoutMs) {
         if (session.isClosed()) {
             return CompletableFuture.failedFuture(createRefusal(Refusal.NOT_CONNECTED, 0));
         }
-        session.subscribe(feed, marketId, 0);
-        var result = new CompletableFuture<Void>();
+        Subscription subscription = session.subscribe(feed, marketId, 0);
+        var result = new CompletableFuture<Subscription>();
         var _ = session.getSubscriptionStart(feed, marketId).thenAccept(isRunning -> {
             if (isRunning) {
-                result.complete(null);
+                result.complete(subscription);
             } else {
                 result.completeExceptionally(
                         session.isClosed()
@@ -231,7 +205,7 @@ public final class AsyncSession {
         });
         scheduleTask(Math.max(1, timeoutMs), () -> {
             if (result.completeExceptionally(createRefusal(Refusal.NOT_CONNECTED, 0))) {
-                session.withdrawSubscription(feed, marketId);
+                subscription.close();
             }
         });
         return result;
@@ -241,13 +215,9 @@ public final class AsyncSession {
      * Runs {@code subscribeAction}, and then gives the events, gaps and subscription replies of the {@code ACCOUNT} feed to
      * {@code listener} too, until the application unsubscribes from the feed.
      */
-    public void addAccountListener(SessionListener listener, Runnable subscribeAction) {
+    public Subscription addAccountListener(SessionListener listener, Runnable subscribeAction) {
         subscribeAction.run();
-        accountListeners.add(listener);
-    }
-
-    public boolean hasAccountListener(SessionListener listener) {
-        return accountListeners.contains(listener);
+        return session.addStreamListener(FeedKind.ACCOUNT, 0, listener);
     }
 
     /** Runs {@code action} after {@code delayMs}, which must be positive, unless the session is closed by then. */
@@ -361,14 +331,12 @@ public final class AsyncSession {
 
         @Override
         public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
-            if (feed == FeedKind.ACCOUNT) {
-                accountListeners.forEach(listener -> listener.onSubscription(feed, marketId, isAccepted));
-            }
-            if (isAccepted) {
-                observer.onSubscription(feed, marketId, true);
-            } else {
-                reportRejection(feed, marketId);
-            }
+            observer.onSubscription(feed, marketId, isAccepted);
+        }
+
+        @Override
+        public void onStreamHeartbeat(FeedKind feed, int marketId) {
+            observer.onStreamHeartbeat(feed, marketId);
         }
 
         @Override
@@ -378,28 +346,11 @@ public final class AsyncSession {
 
         @Override
         public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
-            BookSynchronizer book =
-                    feed == FeedKind.MARKET ? books.get(StreamEvents.getMarketId(buffer, offset)) : null;
-            if (book != null) {
-                book.handleEvent(buffer, offset, length);
-            }
-            if (feed == FeedKind.ACCOUNT) {
-                for (SessionListener listener : accountListeners) {
-                    listener.onEvent(feed, templateId, buffer, offset, length);
-                }
-            }
             observer.onEvent(feed, templateId, buffer, offset, length);
         }
 
         @Override
         public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
-            BookSynchronizer book = feed == FeedKind.MARKET ? books.get(marketId) : null;
-            if (book != null) {
-                book.restartSnapshot();
-            }
-            if (feed == FeedKind.ACCOUNT) {
-                accountListeners.forEach(listener -> listener.onStreamGap(feed, marketId, isMarked));
-            }
             observer.onStreamGap(feed, marketId, isMarked);
         }
     }

@@ -3,13 +3,15 @@ package com.lucerna.exchange.client;
 import static com.lucerna.exchange.client.stream.ListenerCalls.callListener;
 
 import com.lucerna.exchange.client.stream.StreamEvents;
+import com.lucerna.exchange.client.stream.StreamListener;
+import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -18,7 +20,7 @@ import org.agrona.DirectBuffer;
  * the first page, holds the events until the last page is in, and reports the book once it has passed them all. It
  * never replaces a subscription, because the listener shares it: if there is one, it reads the pages once that runs.
  */
-final class BookSynchronizer {
+final class BookSynchronizer implements StreamListener {
     private static final int MAX_HELD_BYTES = 256 << 20;
     private static final int RETRY_DELAY_MS = 50;
 
@@ -39,25 +41,57 @@ final class BookSynchronizer {
 
     private final AsyncSession session;
     private final SessionGroup group;
-    private final Runnable onRejection;
+    private final Runnable onClose;
     private final int marketId;
-    private final List<Consumer<OrderBookReplica>> updateHandlers = new ArrayList<>();
+    private final List<Consumer<OrderBookReplica>> updateHandlers = new CopyOnWriteArrayList<>();
+    private final Subscription subscription;
     private Attempt attempt;
 
-    BookSynchronizer(AsyncSession session, SessionGroup group, int marketId, Runnable onRejection) {
+    BookSynchronizer(AsyncSession session, SessionGroup group, int marketId, Runnable onClose) {
         this.group = group;
-        this.onRejection = onRejection;
+        this.onClose = onClose;
         this.session = session;
         this.marketId = marketId;
 
         this.attempt = new Attempt(marketId);
+        subscription = session.getSession().addStreamListener(FeedKind.MARKET, marketId, this);
     }
 
-    void addUpdateHandler(Consumer<OrderBookReplica> onUpdate) {
-        updateHandlers.add(onUpdate);
+    Subscription addUpdateHandler(Consumer<OrderBookReplica> onUpdate) {
+        Consumer<OrderBookReplica> handler = book -> callListener(() -> onUpdate.accept(book));
+        updateHandlers.add(handler);
         if (isComplete()) {
-            callListener(() -> onUpdate.accept(attempt.book));
+            handler.accept(attempt.book);
         }
+        return () -> {
+            if (updateHandlers.remove(handler) && updateHandlers.isEmpty()) {
+                closeBook();
+            }
+        };
+    }
+
+    private void closeBook() {
+        abandonSnapshot();
+        updateHandlers.clear();
+        onClose.run();
+        subscription.close();
+    }
+
+    @Override
+    public void onUnsubscribe(FeedKind feed, int streamMarketId) {
+        closeBook();
+    }
+
+    @Override
+    public void onSubscription(FeedKind feed, int streamMarketId, boolean isAccepted) {
+        if (!isAccepted) {
+            closeBook();
+        }
+    }
+
+    @Override
+    public void onStreamGap(FeedKind feed, int streamMarketId, boolean isMarked) {
+        restartSnapshot();
     }
 
     private boolean isSubscribed() {
@@ -65,7 +99,7 @@ final class BookSynchronizer {
     }
 
     /** Ignores the replies to the reads in flight. */
-    void abandonSnapshot() {
+    private void abandonSnapshot() {
         attempt = new Attempt(marketId);
     }
 
@@ -95,7 +129,7 @@ final class BookSynchronizer {
                     if (failure instanceof ExchangeException.Refused) {
                         retryPage(readingAttempt, cursor);
                     } else if (failure instanceof ExchangeException.QueryRejected && readingAttempt == attempt) {
-                        onRejection.run();
+                        session.getSession().streams.consumers.onSubscription(FeedKind.MARKET, marketId, false);
                     }
                 });
     }
@@ -112,7 +146,7 @@ final class BookSynchronizer {
     private void handlePage(BookReplyDecoder page, byte[] cursor) {
         if (attempt.firstPageSequence < 0) {
             if (!isSubscribed()) {
-                session.getSession().subscribe(FeedKind.MARKET, marketId, page.sequence() + 1);
+                session.getSession().startStream(FeedKind.MARKET, marketId, page.sequence() + 1);
             } else if (!attempt.isStreamRunning) {
                 // A subscription that was made meanwhile may start after this page.
                 restartSnapshot();
@@ -148,7 +182,8 @@ final class BookSynchronizer {
         reportIfComplete();
     }
 
-    void handleEvent(DirectBuffer buffer, int offset, int length) {
+    @Override
+    public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
         if (attempt.hasAllPages) {
             if (StreamEvents.getSequence(buffer, offset) > attempt.book.getSequence() && applyEvent(buffer, offset)) {
                 reportIfComplete();
@@ -177,10 +212,11 @@ final class BookSynchronizer {
     }
 
     private void reportIfComplete() {
-        // A handler may add another one, which is called then.
-        for (int index = 0, count = updateHandlers.size(); index < count && isComplete(); index++) {
-            Consumer<OrderBookReplica> handler = updateHandlers.get(index);
-            callListener(() -> handler.accept(attempt.book));
+        for (Consumer<OrderBookReplica> handler : updateHandlers) {
+            // An earlier handler may have closed this one.
+            if (isComplete() && updateHandlers.contains(handler)) {
+                handler.accept(attempt.book);
+            }
         }
     }
 }

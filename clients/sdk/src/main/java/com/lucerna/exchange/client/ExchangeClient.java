@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.nio.file.Path;
@@ -266,13 +267,23 @@ public final class ExchangeClient implements AutoCloseable {
     }
 
     /** Subscribes the listener given at {@code connect} to a stream, and returns once that runs, so no later event is missed. See {@link AsyncSession#startSubscription}. */
-    public void subscribe(FeedKind feed, int marketId) {
-        call(async -> async.startSubscription(feed, marketId, timeout.toMillis()));
+    public Subscription subscribe(FeedKind feed, int marketId) {
+        return makeThreadSafe(call(async -> async.startSubscription(feed, marketId, timeout.toMillis())));
     }
 
     /** See {@link AsyncSession#watchBook}. */
-    public void watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
-        run(async -> async.watchBook(marketId, onUpdate));
+    public Subscription watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
+        return makeThreadSafe(call(async -> CompletableFuture.completedFuture(async.watchBook(marketId, onUpdate))));
+    }
+
+    private Subscription makeThreadSafe(Subscription subscription) {
+        return () -> {
+            if (thread.isCurrentThread()) {
+                subscription.close();
+            } else if (!thread.isClosed()) {
+                run(_ -> subscription.close());
+            }
+        };
     }
 
     private void run(Consumer<AsyncSession> action) {

@@ -5,6 +5,8 @@ import com.lucerna.exchange.client.connection.GatewayConnector;
 import com.lucerna.exchange.client.request.PendingReads;
 import com.lucerna.exchange.client.request.RequestSender;
 import com.lucerna.exchange.client.request.SubmissionOrder;
+import com.lucerna.exchange.client.stream.StreamListener;
+import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
@@ -26,7 +28,6 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,6 @@ public final class ExchangeSession {
     private final PendingReads reads;
     private final AnswerReporter answers;
     private final ExchangeClock clock;
-    private ObjIntConsumer<FeedKind> unsubscribeHandler = (_, _) -> {};
 
     private long lastReadId;
     private boolean hasLoggedIn;
@@ -155,10 +155,21 @@ public final class ExchangeSession {
      * @param fromSequence the first event expected, or 0 for the next one, which leaves an existing subscription as it is
      * @throws IllegalStateException if the session has the other of those two feeds
      */
-    public void subscribe(FeedKind feed, int marketId, long fromSequence) {
+    public Subscription subscribe(FeedKind feed, int marketId, long fromSequence) {
+        startStream(feed, marketId, fromSequence);
+        return streams.consumers.addCall(feed, marketId);
+    }
+
+    /** As {@link #subscribe}, for a consumer that holds the {@link Subscription} of {@link #addStreamListener}. */
+    public void startStream(FeedKind feed, int marketId, long fromSequence) {
         ExchangeSession target = streams.openSession(feed);
         target.scheduleFlush();
         target.streams.subscriptions.addSubscription(feed, marketId, fromSequence, 0, 0, target.getLink());
+    }
+
+    /** Gives a stream's notifications to {@code consumer} too, and keeps the stream open for it. This starts no stream. */
+    public Subscription addStreamListener(FeedKind feed, int marketId, StreamListener consumer) {
+        return streams.consumers.addListener(feed, marketId, consumer);
     }
 
     boolean isSubscribed(FeedKind feed, int marketId) {
@@ -189,23 +200,14 @@ public final class ExchangeSession {
         streams.subscriptions.addSubscription(FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, connector.getLink());
     }
 
-    /** Sets the handler that receives the arguments of each {@link #unsubscribe}. */
-    void setUnsubscribeHandler(ObjIntConsumer<FeedKind> handler) {
-        unsubscribeHandler = handler;
-    }
-
+    /** Ends a stream for all of its consumers. */
     public void unsubscribe(FeedKind feed, int marketId) {
-        unsubscribeHandler.accept(feed, marketId);
-        ExchangeSession target = streams.selectSession(feed);
-        target.scheduleFlush();
-        target.streams.subscriptions.removeSubscription(feed, marketId, target.getLink());
+        streams.consumers.removeAll(feed, marketId);
     }
 
-    /** Undoes one {@link #subscribe} without calling the handler, so a watched book that awaits the start subscribes by itself. */
-    void withdrawSubscription(FeedKind feed, int marketId) {
-        ExchangeSession target = streams.selectSession(feed);
-        target.scheduleFlush();
-        target.streams.subscriptions.withdrawCaller(feed, marketId, target.getLink());
+    void endSubscription(FeedKind feed, int marketId) {
+        scheduleFlush();
+        streams.subscriptions.removeSubscription(feed, marketId, getLink());
     }
 
     /** Goes offline until {@link #connect()}, without cancel-on-disconnect if the group runs until {@link SessionGroup#getLogoutCompletion()}. Unanswered requests are kept. */

@@ -1,10 +1,12 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.stream.StreamListener;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import org.agrona.DirectBuffer;
 
 /** Passes the streams and book pages of a session's market data connection to that session's listener. */
-record MarketDataListener(SessionListener target, Runnable failureHandler) implements SessionListener {
+record MarketDataListener(SessionListener target, StreamListener streams, Runnable failureHandler)
+        implements SessionListener {
     @Override
     public void onFailure(String reason) {
         failureHandler.run();
@@ -27,16 +29,21 @@ record MarketDataListener(SessionListener target, Runnable failureHandler) imple
 
     @Override
     public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
-        target.onSubscription(feed, marketId, isAccepted);
+        streams.onSubscription(feed, marketId, isAccepted);
     }
 
     @Override
     public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
-        target.onEvent(feed, templateId, buffer, offset, length);
+        streams.onEvent(feed, templateId, buffer, offset, length);
     }
 
     @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
-        target.onStreamGap(feed, marketId, isMarked);
+        streams.onStreamGap(feed, marketId, isMarked);
+    }
+
+    @Override
+    public void onStreamHeartbeat(FeedKind feed, int marketId) {
+        streams.onStreamHeartbeat(feed, marketId);
     }
 }

@@ -2,11 +2,13 @@ package com.lucerna.exchange.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.lucerna.exchange.client.stream.StreamConsumers;
 import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.client.stream.Subscriptions;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
 import org.agrona.DirectBuffer;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The subscriptions of one session's connection, and the second connection that carries its {@code MARKET} streams. */
 final class SessionStreams {
     final Subscriptions subscriptions;
+    final StreamConsumers consumers;
     private final ExchangeSession session;
     private final SessionGroup group;
     private final SessionOptions options;
@@ -30,7 +33,9 @@ final class SessionStreams {
         this.group = group;
         this.options = options;
         this.listener = listener;
-        subscriptions = new Subscriptions(group.context.codecs, listener);
+        consumers = new StreamConsumers(
+                listener, (feed, marketId) -> selectSession(feed).endSubscription(feed, marketId));
+        subscriptions = new Subscriptions(group.context.codecs, consumers);
         privateFrames = group.eventBacklogs.createBacklog(this::deliverFrame);
     }
 
@@ -48,7 +53,7 @@ final class SessionStreams {
             marketData = group.createSession(
                     options.withSlot(Limits.FIRST_MARKET_DATA_SLOT + options.slot())
                             .withCancelOnDisconnect(false),
-                    new MarketDataListener(listener, this::handleMarketDataFailure));
+                    new MarketDataListener(listener, consumers, this::handleMarketDataFailure));
             moveMarketData();
         }
         return selectSession(feed);
@@ -97,15 +102,16 @@ final class SessionStreams {
         }
     }
 
-    /** Handles an event or a subscription reply, and returns false for any other frame. */
+    /** Handles an event, a subscription reply or a stream heartbeat, and returns false for any other frame. */
     boolean handleFrame(int templateId, DirectBuffer buffer, int offset, int length) {
         if (StreamEvents.isPrivateEvent(templateId)) {
             privateFrames.addFrame(buffer, offset, length);
         } else if (StreamEvents.isEvent(templateId)) {
             subscriptions.handleEvent(templateId, buffer, offset, length);
-        } else if (templateId != SubscriptionReplyDecoder.TEMPLATE_ID) {
+        } else if (templateId != SubscriptionReplyDecoder.TEMPLATE_ID
+                && templateId != StreamHeartbeatDecoder.TEMPLATE_ID) {
             return false;
-        } else if (Subscriptions.isPrivateFeed(decodeReply(buffer, offset).feed())) {
+        } else if (Subscriptions.isPrivateFeed(StreamEvents.getFeed(buffer, offset))) {
             privateFrames.addFrame(buffer, offset, length);
         } else {
             deliverFrame(buffer, offset, length);
@@ -117,13 +123,11 @@ final class SessionStreams {
         lastDeliveryMs = group.getNowMs();
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == SubscriptionReplyDecoder.TEMPLATE_ID) {
-            subscriptions.handleReply(decodeReply(buffer, offset));
+            subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));
+        } else if (templateId == StreamHeartbeatDecoder.TEMPLATE_ID) {
+            subscriptions.handleHeartbeat(Messages.wrapDecoder(new StreamHeartbeatDecoder(), buffer, offset));
         } else {
             subscriptions.handleEvent(templateId, buffer, offset, length);
         }
-    }
-
-    private static SubscriptionReplyDecoder decodeReply(DirectBuffer buffer, int offset) {
-        return Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.client.request.PendingReads;
+import com.lucerna.exchange.client.stream.StreamListener;
+import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
@@ -16,10 +18,13 @@ import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,21 +41,21 @@ final class SubscriptionTest {
 
     @Test
     void timeoutOfOneCallKeepsTheSubscriptionOfALaterBlockingCall() {
-        CompletableFuture<Void> first = startSubscription();
+        CompletableFuture<Subscription> first = startSubscription();
         fixture.advanceTime(70);
-        CompletableFuture<Void> second = startSubscription();
+        CompletableFuture<Subscription> second = startSubscription();
         fixture.advanceTime(50);
         deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
 
         assertThat(first.exceptionNow()).isInstanceOf(ExchangeException.Refused.class);
-        assertThat(second).isCompletedWithValue(null);
+        assertThat(second).isCompleted();
         assertThat(fixture.notifications).containsExactly("accepted", "event 5");
     }
 
     @ParameterizedTest(name = "fromSequence={0}")
     @ValueSource(longs = {0, 5})
     void timeoutOfOneCallKeepsTheSubscriptionOfALaterNonBlockingCall(long fromSequence) {
-        CompletableFuture<Void> first = startSubscription();
+        CompletableFuture<Subscription> first = startSubscription();
         session.subscribe(FeedKind.ACCOUNT, 0, fromSequence);
         fixture.advanceTime(2 * TIMEOUT_MS);
         deliverReply(link, link.takeFrames(SubscribeDecoder.TEMPLATE_ID).size(), SubscriptionStatus.ACTIVE, 5);
@@ -61,9 +66,9 @@ final class SubscriptionTest {
 
     @Test
     void withdrawsTheSubscriptionOnceAllOfItsCallsHaveTimedOut() {
-        CompletableFuture<Void> first = startSubscription();
+        CompletableFuture<Subscription> first = startSubscription();
         fixture.advanceTime(70);
-        CompletableFuture<Void> second = startSubscription();
+        CompletableFuture<Subscription> second = startSubscription();
         fixture.advanceTime(2 * TIMEOUT_MS);
         deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
 
@@ -78,13 +83,79 @@ final class SubscriptionTest {
     void ignoresTheReplyToAnEarlierSubscribe(SubscriptionStatus earlierStatus) {
         session.subscribe(FeedKind.ACCOUNT, 0, 0);
         session.unsubscribe(FeedKind.ACCOUNT, 0);
-        CompletableFuture<Void> start = startSubscription();
+        CompletableFuture<Subscription> start = startSubscription();
         deliverReply(link, 1, earlierStatus, 5);
         assertThat(start).isNotDone();
 
         deliverReply(link, 2, SubscriptionStatus.ACTIVE, 9);
-        assertThat(start).isCompletedWithValue(null);
+        assertThat(start).isCompleted();
         assertThat(fixture.notifications).containsExactly("accepted", "event 9");
+    }
+
+    @Test
+    void endsAStreamWhenItsLastConsumerCloses() {
+        Subscription first = session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        Subscription second = session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        first.close();
+        first.close();
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        second.close();
+        deliverEvent(link, 6);
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5");
+        assertThat(link.takeFrames(UnsubscribeDecoder.TEMPLATE_ID)).hasSize(1);
+    }
+
+    @Test
+    void closeOfAnEndedSubscriptionKeepsALaterOne() {
+        Subscription ended = session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        session.unsubscribe(FeedKind.ACCOUNT, 0);
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        ended.close();
+        deliverReply(link, 2, SubscriptionStatus.ACTIVE, 5);
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5");
+    }
+
+    @Test
+    void watchedBookKeepsItsMarketUntilItsLastCallbackCloses() {
+        Subscription events = session.subscribe(FeedKind.MARKET, 1, 0);
+        Subscription firstBook = fixture.session.watchBook(1, _ -> {});
+        Subscription secondBook = fixture.session.watchBook(1, _ -> {});
+        events.close();
+        firstBook.close();
+        assertThat(session.isSubscribed(FeedKind.MARKET, 1)).isTrue();
+
+        secondBook.close();
+        assertThat(session.isSubscribed(FeedKind.MARKET, 1)).isFalse();
+    }
+
+    @Test
+    void reportsAGapThatOnlyAHeartbeatReveals() {
+        List<Long> gapSequences = new ArrayList<>();
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        session.addStreamListener(FeedKind.ACCOUNT, 0, new StreamListener() {
+            @Override
+            public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+                gapSequences.add(session.findNextSequence(feed, marketId).orElseThrow());
+            }
+        });
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        deliverHeartbeat(1, 6);
+        deliverHeartbeat(2, 7);
+        deliverHeartbeat(1, 8);
+
+        assertThat(gapSequences).containsExactly(8L);
+    }
+
+    private void deliverHeartbeat(long subscribeNumber, long nextSequence) {
+        link.deliver(
+                new StreamHeartbeatEncoder(),
+                heartbeat -> heartbeat
+                        .feed(FeedKind.ACCOUNT)
+                        .nextSequence(nextSequence)
+                        .subscribeNumber(subscribeNumber));
+        fixture.advanceTime(1);
     }
 
     @Test
@@ -147,11 +218,11 @@ final class SubscriptionTest {
     void ignoresTheMarketIdOfAPrivateFeed() {
         session.subscribe(FeedKind.ACCOUNT, 0, 0);
         deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
-        CompletableFuture<Void> second = fixture.session.startSubscription(FeedKind.ACCOUNT, 1, TIMEOUT_MS);
+        CompletableFuture<Subscription> second = fixture.session.startSubscription(FeedKind.ACCOUNT, 1, TIMEOUT_MS);
         fixture.advanceTime(2 * TIMEOUT_MS);
 
         assertThat(link.takeFrames(UnsubscribeDecoder.TEMPLATE_ID)).isEmpty();
-        assertThat(second).isCompletedWithValue(null);
+        assertThat(second).isCompleted();
     }
 
     @ParameterizedTest(name = "marketId={0}")
@@ -276,7 +347,7 @@ final class SubscriptionTest {
         fixture.advanceTime(1);
     }
 
-    private CompletableFuture<Void> startSubscription() {
+    private CompletableFuture<Subscription> startSubscription() {
         return fixture.session.startSubscription(FeedKind.ACCOUNT, 0, TIMEOUT_MS);
     }
 

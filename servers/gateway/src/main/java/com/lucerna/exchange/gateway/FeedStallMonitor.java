@@ -1,13 +1,13 @@
 package com.lucerna.exchange.gateway;
 
-import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
-import com.lucerna.exchange.gateway.feed.Subscription;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.lucerna.exchange.gateway.feed.Subscription;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
 
 /**
  * Tells subscribers whether their silent feeds are quiet or stalled. It sends heartbeats for a quiet feed. It sends

@@ -89,7 +89,8 @@ public final class GatewayShard implements Agent {
         admission = new AdmissionControl(settings, queue, sender, cluster, overload);
         output = new ClientOutput(clock, metrics, this::checkClientQueue);
         clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection, this::revalidateSession);
-        feeds = new ShardFeeds(gateway, gateway.getRoles().isFeedShard(shardIndex), linkContext, cluster, random, clusterListener);
+        feeds = new ShardFeeds(
+                gateway, gateway.getRoles().isFeedShard(shardIndex), linkContext, cluster, random, clusterListener);
         var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, throttle, clients, output);
         sessions = new SessionService(gateway, parts, disconnects, random, this::releaseConnection);
         balancer = new SessionBalancer(output, nextTickNs);

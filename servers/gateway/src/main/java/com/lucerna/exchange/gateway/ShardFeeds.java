@@ -49,8 +49,8 @@ final class ShardFeeds {
         long maxSinkQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_SINK_QUEUE_BYTES);
         var options = new Feeds.Options(isFeedShard ? FEED_SHARD_LINK_COUNT : 1, maxSinkQueueBytes);
         var dispatcher = new ReplyDispatcher(listener);
-        operatorFeeds = new Feeds(
-                context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher, options);
+        operatorFeeds =
+                new Feeds(context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher, options);
         relayedFeeds = gateway.getRelays().isEmpty()
                 ? null
                 : new Feeds(

@@ -27,7 +27,14 @@ final class SubscriptionService {
     private final NanoClock clock;
 
     /** A subscription, its source, what it holds of a budget of its account, and the number of its {@code Subscribe}. */
-    record Entry(FeedKind feed, int marketId, Subscription subscription, Feeds source, SubscriptionBudget budget, int cost, long subscribeNumber) {}
+    record Entry(
+            FeedKind feed,
+            int marketId,
+            Subscription subscription,
+            Feeds source,
+            SubscriptionBudget budget,
+            int cost,
+            long subscribeNumber) {}
 
     SubscriptionService(Feeds feeds, Feeds publicFeeds, ClientTable clients, NanoClock clock) {
         this.clients = clients;
@@ -61,12 +68,15 @@ final class SubscriptionService {
             case ACCOUNT ->
                 feeds.subscribeToStream(
                         clients.getPrivateFeedSink(client), StreamKind.ACCOUNT, client.accountId, fromSequence);
-            case FILLS -> publicFeeds.subscribeToStream(clients.getPrivateFeedSink(client), StreamKind.FILLS, 0, fromSequence);
+            case FILLS ->
+                publicFeeds.subscribeToStream(clients.getPrivateFeedSink(client), StreamKind.FILLS, 0, fromSequence);
             default -> publicFeeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
         };
         client.subscriptions.put(
                 getKey(feed, marketId),
-                new Entry(feed, marketId,
+                new Entry(
+                        feed,
+                        marketId,
                         subscription,
                         feed == FeedKind.ACCOUNT ? feeds : publicFeeds,
                         budget,

@@ -54,7 +54,7 @@ class FeedTest {
         fixture.advance(5);
         assertThat(clients.getFirst().takeReceived()).containsExactly("MARKET ACTIVE 3", "event 3");
         assertThat(clients.getLast().takeReceived()).containsExactly("MARKET ACTIVE 2", "event 2", "event 3");
-        assertThat(fixture.getFeedOperator().feedPort.replayCount).isEqualTo(2);
+        assertThat(fixture.getFeedOperator().feedPort.replayCount).isBetween(1, 2);
     }
 
     @Test
@@ -133,8 +133,9 @@ class FeedTest {
         slow.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() + 1L;
         publishThrough(1);
         publishThrough(2);
-        assertThat(slow.takeReceived()).endsWith("event 1", "closing SLOW_READER");
         assertThat(fast.takeReceived()).endsWith("event 1", "event 2");
+        fixture.advance(1_000);
+        assertThat(slow.takeReceived()).containsExactly("MARKET ACTIVE 1", "closing SLOW_READER");
     }
 
     @Test

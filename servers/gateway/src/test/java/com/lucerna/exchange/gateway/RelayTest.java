@@ -96,7 +96,7 @@ class RelayTest {
         publishThrough(2);
         advance(20);
         assertThat(observer.takeReceived())
-                .containsExactly("login ACCEPTED", "FILLS ACTIVE 0", "event 1", "event 2", "FILLS ACTIVE 3");
+                .containsExactly("login ACCEPTED", "FILLS ACTIVE 1", "event 1", "event 2", "FILLS ACTIVE 3");
         assertThat(countSubscriptions(first)).isZero();
 
         isRelayFrozen = true;

@@ -1,17 +1,17 @@
 package com.lucerna.exchange.gateway;
 
-import com.lucerna.exchange.protocol.sbe.StreamHeartbeatDecoder;
-import com.lucerna.exchange.protocol.Messages;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 
 import com.lucerna.exchange.gateway.MemoryNetwork.MemoryLink;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeEncoder;
 import java.util.List;
 

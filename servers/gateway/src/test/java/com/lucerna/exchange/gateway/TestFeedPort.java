@@ -123,7 +123,8 @@ final class TestFeedPort {
                                 .nextSequence(isFills ? 0 : next)
                                 .hasGap(hasGap ? Flag.YES : Flag.NO)
                                 .position(next - 1)));
-                if (pageEventCount > 0 && wrapDecoder(new StreamSubscribeDecoder(), frame, 0).isPage() == Flag.YES) {
+                if (pageEventCount > 0
+                        && wrapDecoder(new StreamSubscribeDecoder(), frame, 0).isPage() == Flag.YES) {
                     sendEvents(link, Math.min(lastSequence, next + pageEventCount - 1));
                     if (next > lastSequence) {
                         sendRecords(link, lastSequence, lastSequence, new byte[0]);
@@ -177,13 +178,13 @@ final class TestFeedPort {
     }
 
     private void sendRecords(MemoryLink link, long position, long logIndex, byte[] record) {
-            link.deliver(encode(
-                    new StreamRecordsEncoder(),
-                    records -> records.position(position)
-                            .generation(1)
-                            .term(term)
-                            .logIndex(logIndex)
-                            .revocationPosition(revocationPosition)
-                            .putRecords(record, 0, record.length)));
+        link.deliver(encode(
+                new StreamRecordsEncoder(),
+                records -> records.position(position)
+                        .generation(1)
+                        .term(term)
+                        .logIndex(logIndex)
+                        .revocationPosition(revocationPosition)
+                        .putRecords(record, 0, record.length)));
     }
 }

@@ -6,7 +6,8 @@ import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.Refusal;
-import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.client.stream.StreamListener;
+import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -17,12 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An account's events from any sequence number, each once and in order. What the operators no longer hold comes from the
  * archive, while the live events wait.
  */
-public final class AccountStream implements SessionListener {
+public final class AccountStream implements StreamListener, Subscription {
     private static final int RETRY_DELAY_MS = 250;
     private static final int RESUBSCRIBE_DELAY_MS = 1_000;
 
@@ -43,6 +45,7 @@ public final class AccountStream implements SessionListener {
     private final AsyncSession session;
     private final Listener listener;
     private final ArrayDeque<AccountEvent> waitingEvents = new ArrayDeque<>();
+    private @Nullable Subscription subscription;
     private long nextSequence;
     private boolean isRecovering;
     private boolean isRecoveryDue;
@@ -66,8 +69,23 @@ public final class AccountStream implements SessionListener {
         // A shared feed may have delivered events after lastSequence while the account was read.
         long liveSequence = Math.max(lastSequence, session.getSession().getLastAccountSequence()) + 1;
         var stream = new AccountStream(session, fromSequence == 0 ? liveSequence : fromSequence, listener);
-        session.addAccountListener(stream, stream::subscribeToFeed);
+        stream.subscribeToFeed();
+        stream.subscription = session.getSession().addStreamListener(FeedKind.ACCOUNT, 0, stream);
         return stream;
+    }
+
+    /** Ends this stream. Call it on the session's thread. */
+    @Override
+    public void close() {
+        if (subscription != null) {
+            subscription.close();
+            subscription = null;
+        }
+    }
+
+    @Override
+    public void onUnsubscribe(FeedKind feed, int marketId) {
+        close();
     }
 
     private void subscribeToFeed() {
@@ -76,14 +94,14 @@ public final class AccountStream implements SessionListener {
         } else {
             long lastWaitingSequence =
                     waitingEvents.isEmpty() ? 0 : waitingEvents.getLast().sequence();
-            session.getSession().subscribe(FeedKind.ACCOUNT, 0, Math.max(nextSequence, lastWaitingSequence + 1));
+            session.getSession().startStream(FeedKind.ACCOUNT, 0, Math.max(nextSequence, lastWaitingSequence + 1));
         }
     }
 
     /** A replacement would make the session's listener skip or repeat events, so the archive supplies those before the feed's. */
     private void joinSubscription() {
         ExchangeSession feed = session.getSession();
-        feed.subscribe(FeedKind.ACCOUNT, 0, 0);
+        feed.startStream(FeedKind.ACCOUNT, 0, 0);
         var _ = feed.getSubscriptionStart(FeedKind.ACCOUNT, 0).thenAccept(isRunning -> {
             if (!isRunning) {
                 return;
@@ -209,14 +227,14 @@ public final class AccountStream implements SessionListener {
     /** An unsubscribe ends the stream's tasks, and with them its subscription attempts and its reads. */
     private void scheduleTask(long delayMs, Runnable task) {
         session.scheduleTask(delayMs, () -> {
-            if (session.hasAccountListener(this)) {
+            if (subscription != null) {
                 task.run();
             }
         });
     }
 
     private void notifyListener(Runnable callback) {
-        if (session.hasAccountListener(this)) {
+        if (subscription != null) {
             callListener(callback);
         }
     }

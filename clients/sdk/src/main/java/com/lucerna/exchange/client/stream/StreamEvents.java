@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -22,6 +23,11 @@ public final class StreamEvents {
 
     public static int getMarketId(DirectBuffer buffer, int offset) {
         return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
+    }
+
+    /** Returns the first field of a {@code SubscriptionReply} or a {@code StreamHeartbeat}. */
+    public static FeedKind getFeed(DirectBuffer buffer, int offset) {
+        return FeedKind.get(buffer.getByte(offset + Messages.HEADER_BYTES));
     }
 
     /** Returns whether the template is an event of {@code ACCOUNT} or {@code FILLS}. */

@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of a session: follows each stream's sequence number, and resumes from it after a reconnect. */
 public final class Subscriptions {
-    private static final class Subscription {
+    private static final class StreamState {
         final FeedKind feed;
         final int marketId;
         final int levelCount;
@@ -37,15 +38,12 @@ public final class Subscriptions {
 
         boolean hasStarted;
 
-        /** The calls that made, joined or replaced this subscription, and have not withdrawn. */
-        int callerCount = 1;
-
         /** The number of its {@code Subscribe} frame among those of the present link, from 1. */
         long subscribeNumber;
         /** Events before the reply belong to a subscription that this one replaced. */
         boolean isAwaitingReply = true;
 
-        Subscription(
+        StreamState(
                 FeedKind feed,
                 int marketId,
                 long nextSequence,
@@ -64,11 +62,11 @@ public final class Subscriptions {
     private static final int MAX_ENCODED_MARKET_ID = 0xFFFF;
     private static final int FIRST_ACCOUNT_TEMPLATE_ID = OrderEventDecoder.TEMPLATE_ID;
 
-    private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<StreamState> subscriptions = new Int2ObjectHashMap<>();
     private final FrameCodecs codecs;
     private final StreamListener listener;
     /** The market stream of the latest event. Gateways send a market's events in blocks, so most events share it. */
-    private @Nullable Subscription lastMarket;
+    private @Nullable StreamState lastMarket;
 
     private long subscribeCount;
 
@@ -91,10 +89,9 @@ public final class Subscriptions {
             throw new IllegalStateException(
                     "feed=" + feed + " needs another session: one session takes either ACCOUNT or FILLS");
         }
-        Subscription previous = subscriptions.get(computeKey(feed, marketId));
+        StreamState previous = subscriptions.get(computeKey(feed, marketId));
         if (previous != null && fromSequence == 0 && feed != FeedKind.DEPTH) {
             // A replacement would lose the events between the end of the previous stream and its own start.
-            previous.callerCount++;
             if (!previous.isAwaitingReply) {
                 listener.onSubscription(feed, marketId, true);
             }
@@ -102,8 +99,7 @@ public final class Subscriptions {
         }
         CompletableFuture<Boolean> start =
                 previous == null || previous.start.isDone() ? new CompletableFuture<>() : previous.start;
-        var subscription = new Subscription(feed, marketId, fromSequence, levelCount, intervalMs, start);
-        subscription.callerCount += previous == null ? 0 : previous.callerCount;
+        var subscription = new StreamState(feed, marketId, fromSequence, levelCount, intervalMs, start);
         subscriptions.put(computeKey(feed, marketId), subscription);
         lastMarket = null;
         if (link != null) {
@@ -113,7 +109,7 @@ public final class Subscriptions {
 
     public void removeSubscription(FeedKind feed, int marketId, @Nullable Link link) {
         lastMarket = null;
-        Subscription removed = subscriptions.remove(computeKey(feed, marketId));
+        StreamState removed = subscriptions.remove(computeKey(feed, marketId));
         if (removed == null) {
             return;
         }
@@ -125,14 +121,6 @@ public final class Subscriptions {
         removed.start.complete(false);
     }
 
-    /** Undoes one {@link #addSubscription}, and removes the subscription unless another call shares it. */
-    public void withdrawCaller(FeedKind feed, int marketId, @Nullable Link link) {
-        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
-        if (subscription != null && --subscription.callerCount == 0) {
-            removeSubscription(feed, marketId, link);
-        }
-    }
-
     public boolean isEmpty() {
         return subscriptions.isEmpty();
     }
@@ -142,19 +130,19 @@ public final class Subscriptions {
     }
 
     public OptionalLong findNextSequence(FeedKind feed, int marketId) {
-        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        StreamState subscription = subscriptions.get(computeKey(feed, marketId));
         return subscription == null ? OptionalLong.empty() : OptionalLong.of(subscription.nextSequence);
     }
 
     /** Returns the sequence number of the subscription's last delivered event, or -1 without one. */
     public long getLastSequence(FeedKind feed, int marketId) {
-        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        StreamState subscription = subscriptions.get(computeKey(feed, marketId));
         return subscription == null ? -1 : subscription.lastSequence;
     }
 
     /** Returns a future of whether the gateway has started the subscription. */
     public CompletableFuture<Boolean> getStart(FeedKind feed, int marketId) {
-        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        StreamState subscription = subscriptions.get(computeKey(feed, marketId));
         return subscription == null ? CompletableFuture.completedFuture(false) : subscription.start.copy();
     }
 
@@ -163,14 +151,14 @@ public final class Subscriptions {
         new ArrayList<>(subscriptions.values()).forEach(subscription -> subscription.start.complete(false));
     }
 
-    private void reportRejection(Subscription subscription) {
+    private void reportRejection(StreamState subscription) {
         subscription.start.complete(false);
         listener.onSubscription(subscription.feed, subscription.marketId, false);
     }
 
     /** Ends every subscription, and reports it as rejected. */
     public void rejectAll() {
-        List<Subscription> rejected = new ArrayList<>(subscriptions.values());
+        List<StreamState> rejected = new ArrayList<>(subscriptions.values());
         subscriptions.clear();
         rejected.forEach(this::reportRejection);
     }
@@ -178,12 +166,12 @@ public final class Subscriptions {
     public void resendAll(Link link) {
         subscribeCount = 0;
         lastMarket = null;
-        for (Subscription subscription : subscriptions.values()) {
+        for (StreamState subscription : subscriptions.values()) {
             sendSubscribe(link, subscription);
         }
     }
 
-    private void sendSubscribe(Link link, Subscription subscription) {
+    private void sendSubscribe(Link link, StreamState subscription) {
         subscription.isAwaitingReply = true;
         subscription.subscribeNumber = ++subscribeCount;
         codecs.sendMessage(
@@ -197,14 +185,18 @@ public final class Subscriptions {
                         .intervalMs(subscription.intervalMs));
     }
 
+    /** Another number belongs to a subscription that the present one replaced. An older gateway sends 0. */
+    private @Nullable StreamState findStream(FeedKind feed, int marketId, long subscribeNumber) {
+        StreamState stream = subscriptions.get(computeKey(feed, marketId));
+        return stream != null && (subscribeNumber == 0 || subscribeNumber == stream.subscribeNumber) ? stream : null;
+    }
+
     public void handleReply(SubscriptionReplyDecoder reply) {
         lastMarket = null;
         FeedKind feed = reply.feed();
         int marketId = reply.marketId();
-        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
-        // Another number belongs to a subscription that this one replaced. An older gateway sends none.
-        if (subscription == null
-                || (reply.subscribeNumber() != 0 && reply.subscribeNumber() != subscription.subscribeNumber)) {
+        StreamState subscription = findStream(feed, marketId, reply.subscribeNumber());
+        if (subscription == null) {
             return;
         }
         if (reply.status() == SubscriptionStatus.REJECTED) {
@@ -235,8 +227,22 @@ public final class Subscriptions {
         }
     }
 
+    /** A heartbeat reveals the loss of a stream's last events, which no later event might. */
+    public void handleHeartbeat(StreamHeartbeatDecoder heartbeat) {
+        FeedKind feed = heartbeat.feed();
+        StreamState subscription = findStream(feed, heartbeat.marketId(), heartbeat.subscribeNumber());
+        if (subscription == null) {
+            return;
+        }
+        if (feed != FeedKind.DEPTH && heartbeat.nextSequence() != subscription.nextSequence) {
+            subscription.nextSequence = heartbeat.nextSequence();
+            listener.onStreamGap(feed, subscription.marketId, false);
+        }
+        listener.onStreamHeartbeat(feed, subscription.marketId);
+    }
+
     public void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
-        Subscription market = lastMarket;
+        StreamState market = lastMarket;
         if (market != null
                 && templateId < FIRST_ACCOUNT_TEMPLATE_ID
                 && StreamEvents.getMarketId(buffer, offset) == market.marketId
@@ -249,7 +255,7 @@ public final class Subscriptions {
     }
 
     private void handleFirstOfBlock(int templateId, DirectBuffer buffer, int offset, int length) {
-        Subscription subscription = findSubscription(templateId, buffer, offset);
+        StreamState subscription = findSubscription(templateId, buffer, offset);
         if (subscription == null || subscription.isAwaitingReply) {
             return;
         }
@@ -278,16 +284,16 @@ public final class Subscriptions {
         listener.onEvent(subscription.feed, templateId, buffer, offset, length);
     }
 
-    private @Nullable Subscription findSubscription(int templateId, DirectBuffer buffer, int offset) {
+    private @Nullable StreamState findSubscription(int templateId, DirectBuffer buffer, int offset) {
         if (templateId == DepthReplyDecoder.TEMPLATE_ID || templateId < FIRST_ACCOUNT_TEMPLATE_ID) {
             FeedKind feed = templateId == DepthReplyDecoder.TEMPLATE_ID ? FeedKind.DEPTH : FeedKind.MARKET;
             return subscriptions.get(computeKey(feed, StreamEvents.getMarketId(buffer, offset)));
         }
-        Subscription account = subscriptions.get(computeKey(FeedKind.ACCOUNT, 0));
+        StreamState account = subscriptions.get(computeKey(FeedKind.ACCOUNT, 0));
         return account != null ? account : subscriptions.get(computeKey(FeedKind.FILLS, 0));
     }
 
-    private static int computeKey(FeedKind feed, int marketId) {
+    static int computeKey(FeedKind feed, int marketId) {
         return feed.value() << Short.SIZE | normalizeMarketId(feed, marketId);
     }
 

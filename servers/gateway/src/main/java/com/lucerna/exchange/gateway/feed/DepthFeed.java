@@ -74,7 +74,8 @@ final class DepthFeed {
 
         @Override
         long findIdleCursor() {
-            boolean isCurrent = sentSequence >= 0 && sentSequence == market.snapshot.getSequence() && !market.isQueryRepeated;
+            boolean isCurrent =
+                    sentSequence >= 0 && sentSequence == market.snapshot.getSequence() && !market.isQueryRepeated;
             return isCurrent ? sentSequence + 1 : NOT_IDLE;
         }
 

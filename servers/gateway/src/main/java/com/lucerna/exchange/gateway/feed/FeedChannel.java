@@ -1,7 +1,7 @@
 package com.lucerna.exchange.gateway.feed;
 
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamSubscribeEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeEncoder;
@@ -69,7 +69,7 @@ final class FeedChannel {
                 .key(key)
                 .fromSequence(fromSequence)
                 .afterPosition(afterPosition)
-.isPage(isPage));
+                .isPage(isPage));
         return true;
     }
 

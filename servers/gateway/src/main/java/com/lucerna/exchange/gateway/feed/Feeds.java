@@ -1,7 +1,5 @@
 package com.lucerna.exchange.gateway.feed;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,8 +16,10 @@ import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +85,8 @@ public final class Feeds {
             QueryListener queryListener,
             Options options) {
         pages = new PageScheduler(options.maxSinkQueueBytes(), random);
-        liveChannels = Stream.generate(FeedChannel::new).limit(options.liveLinkCount()).toList();
+        liveChannels =
+                Stream.generate(FeedChannel::new).limit(options.liveLinkCount()).toList();
         channels.addAll(liveChannels);
         channels.add(bulkChannel);
         this.selector = selector;
@@ -104,12 +105,17 @@ public final class Feeds {
         ResumableStream stream = streams.get(streamId);
         if (stream == null) {
             stream = new ResumableStream(
-                    kind, key, liveChannels.get(Math.floorMod(key, liveChannels.size())), bulkChannel, publisher, pages, () -> streams.remove(streamId));
+                    kind,
+                    key,
+                    liveChannels.get(Math.floorMod(key, liveChannels.size())),
+                    bulkChannel,
+                    publisher,
+                    pages,
+                    () -> streams.remove(streamId));
             streams.put(streamId, stream);
         }
         return stream.subscribe(sink, fromSequence);
     }
-
 
     public Subscription subscribeToDepth(FeedSink sink, int marketId, int levelCount, int intervalMs) {
         return depth.subscribe(
@@ -201,7 +207,9 @@ public final class Feeds {
             return;
         }
         if (nextLinks == null) {
-            nextLinks = new SourceLinks(nextSource, channels.stream().map(_ -> createLink(nextSource)).toList());
+            nextLinks = new SourceLinks(
+                    nextSource,
+                    channels.stream().map(_ -> createLink(nextSource)).toList());
         }
         List<OperatorLink> links = nextLinks.links();
         links.forEach(link -> link.pollTimers(nowNs));

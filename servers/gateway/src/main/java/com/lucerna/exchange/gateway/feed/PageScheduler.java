@@ -3,7 +3,6 @@ package com.lucerna.exchange.gateway.feed;
 import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.gateway.feed.ResumableStream.Subscriber;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -58,7 +57,9 @@ final class PageScheduler {
     /** Forgets a cancelled subscriber, unless its page is in flight. */
     void removeSubscriber(Subscriber subscriber) {
         if (subscriber.isScheduled) {
-            requireNonNull(replaysBySink.get(subscriber.sink)).waitingSubscribers.remove(subscriber);
+            requireNonNull(replaysBySink.get(subscriber.sink))
+                    .waitingSubscribers
+                    .remove(subscriber);
         }
     }
 

@@ -91,7 +91,8 @@ final class StreamHistory {
      *
      * @param afterPosition a position through which the subscriber holds the stream; 0 if it holds nothing
      */
-    boolean collectReplay(Stream stream, long fromSequence, long afterPosition, boolean isPage, LongArrayList addresses) {
+    boolean collectReplay(
+            Stream stream, long fromSequence, long afterPosition, boolean isPage, LongArrayList addresses) {
         boolean hasRecords = stream.lastAddress != Stream.NO_RECORD;
         if (hasRecords && isHeld(stream.lastSequence, stream.lastPosition, fromSequence, afterPosition)) {
             return true;
@@ -111,8 +112,11 @@ final class StreamHistory {
         return !isSequenceMissing && completeAfterPosition <= afterPosition;
     }
 
-    /** Returns whether the subscriber lacks more than {@code maxReplayRecordCount} records, counted in whole chunks. */
+    /** Returns whether the subscriber lacks more than {@code maxReplayRecordCount} records, within one chunk. */
     boolean isReplayLong(Stream stream, long fromSequence, long afterPosition) {
+        if (fromSequence > 0) {
+            return stream.lastSequence - fromSequence >= (long) maxReplayRecordCount + CHUNK_RECORD_COUNT;
+        }
         int maxChunkCount = Math.ceilDiv(maxReplayRecordCount, CHUNK_RECORD_COUNT);
         return findChunkEnd(stream, fromSequence, afterPosition, maxChunkCount) != stream.lastAddress;
     }
@@ -132,7 +136,6 @@ final class StreamHistory {
         }
         return stream.lastAddress;
     }
-
 
     private static boolean isHeld(long sequence, long position, long fromSequence, long afterPosition) {
         return fromSequence > 0 ? sequence < fromSequence : position <= afterPosition;

@@ -10,7 +10,6 @@ import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
 import com.lucerna.exchange.replication.link.FrameWriter;
-import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -94,7 +93,8 @@ final class StreamRouter {
      * Answers a {@code StreamSubscribe} with a {@code StreamStart} and the replay; see link.xml. Returns the number of
      * records visited, which it may not have sent.
      */
-    int startStream(FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition, boolean isPage) {
+    int startStream(
+            FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition, boolean isPage) {
         Stream stream = getStream(kind, key);
         boolean isFills = kind == StreamKind.FILLS;
         replayAddresses.clear();

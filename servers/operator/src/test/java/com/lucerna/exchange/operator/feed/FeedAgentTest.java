@@ -1,11 +1,8 @@
 package com.lucerna.exchange.operator.feed;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.execution.FeedQueries;
@@ -44,6 +41,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FeedAgentTest {
     private static final int MARKET_ID = 1;
@@ -54,14 +53,15 @@ class FeedAgentTest {
     private final LoopbackNetworks networks = new LoopbackNetworks();
     private final Network gateway = networks.createNetwork(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0));
     private final MessageWriter writer = new MessageWriter();
-    private long nowNs;
+    private final ServingStatus status =
+            ServingStatus.createInitial(1).withValues(1, OperatorRole.FOLLOWER, Admission.ALL, false, 0);
     private final FeedAgent agent = new FeedAgent(
             LeaderFixture.createSpec(),
             networks.createNetwork(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0)),
-            () -> nowNs,
+            () -> 0,
             pipeline,
             queries,
-            () -> ServingStatus.createInitial(1).withValues(1, OperatorRole.FOLLOWER, Admission.ALL, false, 0),
+            () -> status,
             () -> {},
             new Metrics());
     private long sequence;
@@ -130,13 +130,11 @@ class FeedAgentTest {
         assertThat(subscriber.lastSequence).as("a page starts no subscription").isEqualTo(sequence - 1);
     }
 
-
-
     /** It shares the trading connection, where a long replay would delay every result and heartbeat. */
     @Test
     void answersALongReplayOfAnAccountWithAGap() {
         route = OutputRecord.ROUTE_ACCOUNT;
-        releaseSlots(200, 1_000);
+        releaseSlots(10, RECORD_COUNT);
         publishAllSlots();
         var subscriber = new Subscriber();
         sendFrame(
@@ -194,12 +192,12 @@ class FeedAgentTest {
             } else if (templateId == StreamRecordsDecoder.TEMPLATE_ID) {
                 var records = Messages.wrapDecoder(new StreamRecordsDecoder(), buffer, offset);
                 revocationPosition = records.revocationPosition();
-                claimedPosition = Math.max(claimedPosition, lastSequence == 0 ? 0 : records.position());
                 for (int recordOffset = records.limit() + StreamRecordsDecoder.recordsHeaderLength();
                         recordOffset < offset + length;
                         recordOffset += OutputRecord.getRecordLength(buffer, recordOffset)) {
                     assertThat(OutputRecord.getSequence(buffer, recordOffset)).isEqualTo(++lastSequence);
                 }
+                claimedPosition = Math.max(claimedPosition, lastSequence == 0 ? 0 : records.position());
             }
         }
 

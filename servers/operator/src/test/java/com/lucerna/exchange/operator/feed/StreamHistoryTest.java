@@ -97,10 +97,12 @@ class StreamHistoryTest {
                 .forEach(sequence -> appendRecord(largeHistory, stream, sequence, sequence));
 
         var first = new LongArrayList();
-        assertThat(largeHistory.collectReplay(stream, chunkSize, 0, true, first)).isTrue();
+        assertThat(largeHistory.collectReplay(stream, chunkSize, 0, true, first))
+                .isTrue();
         assertThat(first.longStream().map(largeHistory::getSequence).toArray()).containsExactly(chunkSize);
         var second = new LongArrayList();
-        assertThat(largeHistory.collectReplay(stream, chunkSize + 1L, 0, true, second)).isTrue();
+        assertThat(largeHistory.collectReplay(stream, chunkSize + 1L, 0, true, second))
+                .isTrue();
         assertThat(second.size()).isEqualTo(chunkSize);
         assertThat(largeHistory.getSequence(second.getLong(0))).isEqualTo(2L * chunkSize);
 

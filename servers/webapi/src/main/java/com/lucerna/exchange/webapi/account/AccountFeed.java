@@ -1,11 +1,9 @@
 package com.lucerna.exchange.webapi.account;
 
-import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
-import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -20,7 +18,7 @@ final class AccountFeed implements SessionListener {
     final AsyncSession session;
     private final UserStream stream;
     private final IntConsumer listenKeyListener;
-    private FeedMonitor monitor = createMonitor();
+    private FeedMonitor monitor = new FeedMonitor();
     private boolean isRejected;
     private byte scopes;
 
@@ -48,21 +46,15 @@ final class AccountFeed implements SessionListener {
         return isRejected;
     }
 
-    private FeedMonitor createMonitor() {
-        return new FeedMonitor(() -> session.readAccount().thenApply(AccountState::sequence));
-    }
-
     private void subscribeToEvents() {
         isRejected = false;
-        monitor = createMonitor();
+        monitor = new FeedMonitor();
         session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
     }
 
     private void checkStall() {
         session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
-        if (stream.getSubscribers().isEmpty()) {
-            monitor.recordProgress();
-        } else if (monitor.checkStall()) {
+        if (!stream.getSubscribers().isEmpty() && monitor.checkStall()) {
             stream.interruptStreams("the account's events have stalled at this gateway");
             subscribeToEvents();
         }
@@ -77,7 +69,7 @@ final class AccountFeed implements SessionListener {
     public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
         isRejected = !isAccepted;
         if (isAccepted) {
-            monitor.confirmStart();
+            monitor.recordProgress();
         } else if (!monitor.failStart(ApiException.fromResultCode(ResultCode.NOT_PERMITTED))) {
             stream.interruptStreams("the subscription to the account's events has ended");
         }
@@ -85,16 +77,18 @@ final class AccountFeed implements SessionListener {
 
     @Override
     public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
-        monitor.recordEvent(StreamEvents.getSequence(buffer, offset));
+        monitor.recordProgress();
         stream.handleEvent(templateId, buffer, offset, length);
+    }
+
+    @Override
+    public void onStreamHeartbeat(FeedKind feed, int marketId) {
+        monitor.recordProgress();
     }
 
     @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
         stream.interruptStreams("account events were missed");
-        // The missed events will never be delivered, so they must not count as a stall.
-        monitor = createMonitor();
-        monitor.confirmStart();
     }
 
     @Override

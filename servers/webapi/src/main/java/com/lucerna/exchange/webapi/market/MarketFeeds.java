@@ -38,20 +38,15 @@ final class MarketFeeds {
     CompletableFuture<Void> startSource(Topic.Source source) {
         FeedMonitor monitor = monitors.get(source);
         if (monitor == null) {
-            monitor = new FeedMonitor(this::readSequence);
+            monitor = new FeedMonitor();
             monitors.put(source, monitor);
             switch (source) {
                 case DEPTH -> subscribeToDepth();
                 case TRADES -> session.getSession().subscribe(FeedKind.MARKET, marketId, 0);
-                case TIMER -> readSequence().thenAccept(monitor::recordEvent);
+                case TIMER -> catalog.readMarkets().thenRun(monitor::recordProgress);
             }
         }
         return monitor.waitForStart();
-    }
-
-    private CompletableFuture<Long> readSequence() {
-        return catalog.readMarkets()
-                .thenApply(_ -> catalog.getMarket(marketId).state().sequence());
     }
 
     private void subscribeToDepth() {
@@ -60,10 +55,10 @@ final class MarketFeeds {
         }
     }
 
-    void recordEvent(Topic.Source source, long sequence) {
+    void recordProgress(Topic.Source source) {
         FeedMonitor monitor = monitors.get(source);
         if (monitor != null) {
-            monitor.recordEvent(sequence);
+            monitor.recordProgress();
         }
     }
 
@@ -80,7 +75,7 @@ final class MarketFeeds {
         } else if (!isAccepted) {
             stopSource(Topic.Source.TRADES, "the subscription to the market's trades has ended");
         } else if (trades != null) {
-            trades.confirmStart();
+            trades.recordProgress();
         }
     }
 

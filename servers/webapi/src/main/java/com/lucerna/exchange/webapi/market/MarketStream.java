@@ -2,7 +2,6 @@ package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.Depth;
-import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -156,7 +155,7 @@ final class MarketStream {
     }
 
     void handleMarketEvent(int templateId, DirectBuffer buffer, int offset) {
-        feeds.recordEvent(Topic.Source.TRADES, StreamEvents.getSequence(buffer, offset));
+        feeds.recordProgress(Topic.Source.TRADES);
         if (templateId == TradeEventDecoder.TEMPLATE_ID
                 && Messages.wrapDecoder(trade, buffer, offset).kind() != FillKind.DELEVERAGE) {
             publish(Topic.TRADE, "trade", event -> addTradeFields(event).put("t", trade.sequence()));
@@ -172,7 +171,7 @@ final class MarketStream {
     }
 
     void publishState(Market market, Optional<TradeStatistics> statistics) {
-        feeds.recordEvent(Topic.Source.TIMER, market.state().sequence());
+        feeds.recordProgress(Topic.Source.TIMER);
         publish(
                 Topic.MARK_PRICE,
                 "markPriceUpdate",

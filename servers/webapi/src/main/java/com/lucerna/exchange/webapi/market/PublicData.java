@@ -54,7 +54,7 @@ public final class PublicData implements SessionListener {
             case DEPTH -> {
                 Depth depth = Depth.decode(buffer, offset);
                 MarketStream stream = streams.getStream(depth.marketId());
-                stream.getFeeds().recordEvent(Topic.Source.DEPTH, depth.sequence());
+                stream.getFeeds().recordProgress(Topic.Source.DEPTH);
                 stream.advanceDepth(depth);
             }
             default ->
@@ -69,6 +69,15 @@ public final class PublicData implements SessionListener {
             streams.getStream(marketId).getFeeds().handleSubscription(feed, isAccepted);
         } else if (isAccepted) {
             tickers.handleFeedStart();
+        }
+    }
+
+    @Override
+    public void onStreamHeartbeat(FeedKind feed, int marketId) {
+        if (feed != FeedKind.FILLS) {
+            streams.getStream(marketId)
+                    .getFeeds()
+                    .recordProgress(feed == FeedKind.DEPTH ? Topic.Source.DEPTH : Topic.Source.TRADES);
         }
     }
 

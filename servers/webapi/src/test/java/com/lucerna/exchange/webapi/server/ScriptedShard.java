@@ -38,6 +38,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
@@ -82,7 +83,7 @@ final class ScriptedShard implements LinkListener {
     /** Whether a request executes after its outcome was reported as unknown. */
     volatile boolean hasLateResults;
 
-    /** Whether each read finds a new event, which no feed delivers. */
+    /** Whether the feeds send no heartbeats, while reads succeed. */
     volatile boolean isFeedFrozen;
 
     volatile boolean hasReadScope = true;
@@ -95,6 +96,7 @@ final class ScriptedShard implements LinkListener {
     private int delayedCount;
 
     private final Map<FeedKind, Link> linksByFeed = new HashMap<>();
+    private final Map<FeedKind, Long> nextSequencesByFeed = new HashMap<>();
     private final MessageWriter writer = new MessageWriter();
     private final MessageWriter replyWriter = new MessageWriter();
     private final ScheduledExecutorService thread;
@@ -108,6 +110,20 @@ final class ScriptedShard implements LinkListener {
 
     ScriptedShard(ScheduledExecutorService thread) {
         this.thread = thread;
+        var _ = thread.scheduleAtFixedRate(this::sendStreamHeartbeats, 1, 1, TimeUnit.SECONDS);
+    }
+
+    private void sendStreamHeartbeats() {
+        linksByFeed.forEach((feed, link) -> {
+            if (!isCutOff && !isFeedFrozen && feed != FeedKind.FILLS) {
+                send(
+                        link,
+                        writer.begin(new StreamHeartbeatEncoder())
+                                .feed(feed)
+                                .marketId(feed == FeedKind.ACCOUNT ? 0 : 1)
+                                .nextSequence(nextSequencesByFeed.getOrDefault(feed, 0L)));
+            }
+        });
     }
 
     /** Creates the next event of every feed, and sends it to the present subscribers. */
@@ -126,6 +142,7 @@ final class ScriptedShard implements LinkListener {
         int length = MessageWriter.getMessageLength(encoder.apply(eventWriter, ++sequence));
         eventWriter.getBuffer().checkLimit(length);
         Link link = linksByFeed.get(feed);
+        nextSequencesByFeed.put(feed, sequence + 1);
         link.send(eventWriter.getBuffer(), 0, length);
         link.flush();
     }
@@ -149,6 +166,7 @@ final class ScriptedShard implements LinkListener {
 
     private void sendEvent(FeedKind feed) {
         Link link = linksByFeed.get(feed);
+        nextSequencesByFeed.put(feed, sequence + 1);
         switch (feed) {
             case MARKET ->
                 send(
@@ -251,6 +269,7 @@ final class ScriptedShard implements LinkListener {
     }
 
     private void sendStatus(Link link, FeedKind feed, SubscriptionStatus status) {
+        nextSequencesByFeed.remove(feed);
         int marketId = feed == FeedKind.MARKET || feed == FeedKind.DEPTH ? 1 : 0;
         send(
                 link,
@@ -295,7 +314,6 @@ final class ScriptedShard implements LinkListener {
                     writer.begin(new ReadRefusedEncoder()).readId(read.readId()).reason(reason));
             return;
         }
-        sequence += isFeedFrozen ? 1 : 0;
         sendReadReply(link, read, answerQuery(read.buffer(), read.limit() + ReadDecoder.queryHeaderLength()));
     }
 
