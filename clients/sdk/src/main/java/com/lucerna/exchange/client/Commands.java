@@ -11,14 +11,21 @@ import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsEncoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
+import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsEncoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeEncoder;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
@@ -134,6 +141,54 @@ public final class Commands {
         return append(list.begin(new SetDeadManSwitchEncoder())
                 .marketId(checkMarketId(marketId))
                 .timeoutMs(timeoutMs));
+    }
+
+    /** As {@link #cancelAllOrders}, but orders with a trigger stay open. This and the next five methods need rules version 5. */
+    public Commands cancelAllOrdersSparingStops(int marketId, SideFilter side) {
+        return append(list.begin(new MassCancelSparingStopsEncoder())
+                .marketId(checkMarketId(marketId))
+                .side(side));
+    }
+
+    /** As {@link #setDeadManSwitch}, but orders with a trigger stay open. */
+    public Commands setDeadManSwitchSparingStops(int marketId, long timeoutMs) {
+        return append(list.begin(new SetDeadManSwitchSparingStopsEncoder())
+                .marketId(checkMarketId(marketId))
+                .timeoutMs(timeoutMs));
+    }
+
+    /**
+     * Selects what {@link SessionOptions#cancelOnDisconnect} cancels, for this and later connections of the session. {@code SESSION}
+     * covers the orders and quotes that the session places after this command.
+     */
+    public Commands setDisconnectScope(DisconnectScope scope, boolean sparesStops) {
+        return append(
+                list.begin(new SetDisconnectScopeEncoder()).scope(scope).sparesStops(sparesStops ? Flag.YES : Flag.NO));
+    }
+
+    /**
+     * Replaces the quotes that one of the account's groups has in a market, or changes none. An unchanged quote keeps its priority.
+     * The result's value counts the quotes that were placed, changed or removed.
+     */
+    public Commands replaceQuotes(int marketId, int groupId, Ladder ladder) {
+        return append(ladder.encodeLevels(list.begin(new MassQuoteEncoder())
+                .marketId(checkMarketId(marketId))
+                .groupId(WireFields.checkGroupId(groupId))));
+    }
+
+    /** Sets the limits of a quote group. A freeze continues, unless {@code protection} is {@link QuoteProtection#NONE}. */
+    public Commands setQuoteProtection(int groupId, QuoteProtection protection) {
+        return append(list.begin(new SetQuoteProtectionEncoder())
+                .groupId(WireFields.checkGroupId(groupId))
+                .windowMs(protection.windowMs())
+                .freezeMs(protection.freezeMs())
+                .maxNotional(protection.maxNotional())
+                .maxNetNotional(protection.maxNetNotional()));
+    }
+
+    /** Ends the freeze and the window of a quote group. */
+    public Commands resetQuoteProtection(int groupId) {
+        return append(list.begin(new ResetQuoteProtectionEncoder()).groupId(WireFields.checkGroupId(groupId)));
     }
 
     /** Acts on the listen key of the session's API key, as the web API does. It needs rules version 5. */

@@ -254,6 +254,10 @@ public final class ExchangeClient implements AutoCloseable {
         return read(async -> async.readOpenOrders(marketId));
     }
 
+    public QuoteGroupState getQuoteGroup(int groupId) {
+        return read(async -> async.read(Queries.encodeQuoteGroupQuery(groupId), QuoteGroupState::decode));
+    }
+
     public List<MarketState> getMarkets() {
         return read(AsyncSession::readMarkets);
     }

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryEncoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.agrona.ExpandableArrayBuffer;
@@ -38,6 +39,10 @@ public final class Queries {
         return encodeQuery(
                 new OrderQueryEncoder(),
                 query -> query.orderId(orderId).clientOrderId(WireFields.checkClientOrderId(clientOrderId)));
+    }
+
+    public static byte[] encodeQuoteGroupQuery(int groupId) {
+        return encodeQuery(new QuoteGroupQueryEncoder(), query -> query.groupId(WireFields.checkGroupId(groupId)));
     }
 
     public static byte[] encodeMarketsQuery(int marketId) {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.QuoteLimits;
 
 /** Checks values before they are narrowed to a wire field, where an excess would silently become another value. */
 final class WireFields {
@@ -17,6 +18,14 @@ final class WireFields {
 
     static int checkMarketId(int marketId) {
         return checkUint16("marketId", marketId);
+    }
+
+    static short checkGroupId(int groupId) {
+        if (groupId < 0 || groupId >= QuoteLimits.GROUP_COUNT) {
+            throw new IllegalArgumentException(
+                    "groupId=" + groupId + " is outside [0, " + (QuoteLimits.GROUP_COUNT - 1) + "]");
+        }
+        return (short) groupId;
     }
 
     static String checkClientOrderId(String clientOrderId) {

@@ -12,6 +12,8 @@ import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
@@ -19,6 +21,7 @@ import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,12 @@ final class AdmissionControl {
 
     /** A command costs one token, and one more for each multiple of this length. */
     private static final int BYTES_PER_TOKEN = 128;
+
+    /** The same for a mass quote, in which this is the length of 8 levels. */
+    private static final int QUOTE_BYTES_PER_TOKEN = 64;
+
+    private static final int EMPTY_MASS_QUOTE_BYTES =
+            Messages.HEADER_BYTES + MassQuoteDecoder.BLOCK_LENGTH + 2 * MassQuoteDecoder.BidsDecoder.HEADER_SIZE;
 
     /** Selects the budget of a command and the load up to which it is admitted. */
     enum CommandClass {
@@ -68,7 +77,11 @@ final class AdmissionControl {
                     CancelMatchingOrderDecoder.TEMPLATE_ID,
                     MassCancelDecoder.TEMPLATE_ID,
                     UpdateListenKeyDecoder.TEMPLATE_ID,
+                    MassCancelSparingStopsDecoder.TEMPLATE_ID,
+                    SetDeadManSwitchSparingStopsDecoder.TEMPLATE_ID,
                     SetDeadManSwitchDecoder.TEMPLATE_ID -> CommandClass.RISK_REDUCING;
+            case MassQuoteDecoder.TEMPLATE_ID ->
+                length == EMPTY_MASS_QUOTE_BYTES ? CommandClass.RISK_REDUCING : CommandClass.NORMAL;
             case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
                 OrderFlagsDecoder.reduceOnly(getOrderFlags(buffer, offset, length))
                                 && !client.getBudget().isReduceOnlyLimited(nowNs)
@@ -96,8 +109,10 @@ final class AdmissionControl {
         return length > flagsOffset ? buffer.getByte(offset + flagsOffset) : 0;
     }
 
-    static int getTokenCount(int commandLength) {
-        return 1 + commandLength / BYTES_PER_TOKEN;
+    static int getTokenCount(int templateId, int commandLength) {
+        return 1
+                + commandLength
+                        / (templateId == MassQuoteDecoder.TEMPLATE_ID ? QUOTE_BYTES_PER_TOKEN : BYTES_PER_TOKEN);
     }
 
     /** Returns whether the absence of a leader has outlasted any failover or handoff. */

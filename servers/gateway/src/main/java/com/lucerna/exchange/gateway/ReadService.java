@@ -24,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
@@ -191,7 +192,8 @@ final class ReadService {
     private static boolean isPrivate(int templateId) {
         return templateId == AccountQueryDecoder.TEMPLATE_ID
                 || templateId == OrdersQueryDecoder.TEMPLATE_ID
-                || templateId == OrderQueryDecoder.TEMPLATE_ID;
+                || templateId == OrderQueryDecoder.TEMPLATE_ID
+                || templateId == QuoteGroupQueryDecoder.TEMPLATE_ID;
     }
 
     private void sendQuery(PendingRead pending) {

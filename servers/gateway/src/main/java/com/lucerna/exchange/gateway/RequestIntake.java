@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.RequestExpiry;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
@@ -165,7 +166,7 @@ final class RequestIntake {
                         case RISK_REDUCING -> riskReducing;
                         case PRIVILEGED -> privileged;
                     };
-            verdict.tokenCount += AdmissionControl.getTokenCount(length);
+            verdict.tokenCount += AdmissionControl.getTokenCount(Messages.getTemplateId(buffer, offset), length);
             verdicts[index] = verdict;
             matchingCount += !verdict.equals(resend) && AdmissionControl.canMatch(buffer, offset, length) ? 1 : 0;
             itemOffsets[index + 1] = offset + length;

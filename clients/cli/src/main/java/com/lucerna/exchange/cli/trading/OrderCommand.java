@@ -90,13 +90,19 @@ public final class OrderCommand implements Subcommand {
 
     @Command(name = "cancel-all", description = "Cancel all orders of the account, or those in one market.")
     static final class CancelAll extends TraderCommand {
+        @Option(names = "--spare-stops", description = "Leave the orders with a trigger open.")
+        private boolean sparesStops;
+
         @Parameters(paramLabel = "MARKET", arity = "0..1")
         private @Nullable String symbol;
 
         @Override
         int runCommand(ExchangeClient client) {
             int marketId = MarketDirectory.read(client).getMarketFilter(symbol);
-            CommandResult result = client.execute(new Commands().cancelAllOrders(marketId, SideFilter.BOTH));
+            CommandResult result = client.execute(
+                    sparesStops
+                            ? new Commands().cancelAllOrdersSparingStops(marketId, SideFilter.BOTH)
+                            : new Commands().cancelAllOrders(marketId, SideFilter.BOTH));
             return reportResult(result, "cancelled " + result.value() + " orders");
         }
     }

@@ -225,21 +225,27 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
+        boolean sparesStops = parameters.getFlag("spareStops");
         return executeInMarket(
                         account,
                         ticket,
                         parameters,
-                        market -> new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
+                        market -> sparesStops
+                                ? new Commands().cancelAllOrdersSparingStops(market.getId(), SideFilter.BOTH)
+                                : new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
                 .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "All open orders are cancelled."));
     }
 
     public CompletableFuture<JsonNode> setCountdown(WebAccount account, Ticket ticket, Parameters parameters) {
         long timeoutMs = parameters.getLong("countdownTime");
+        boolean sparesStops = parameters.getFlag("spareStops");
         return executeInMarket(
                         account,
                         ticket,
                         parameters,
-                        market -> new Commands().setDeadManSwitch(market.getId(), timeoutMs))
+                        market -> sparesStops
+                                ? new Commands().setDeadManSwitchSparingStops(market.getId(), timeoutMs)
+                                : new Commands().setDeadManSwitch(market.getId(), timeoutMs))
                 .thenApply(market -> Json.createObject()
                         .put("symbol", market.getSymbol())
                         .put("countdownTime", Long.toString(timeoutMs)));
