@@ -104,7 +104,9 @@ final class ReportOrderPropertyTest {
         List<Integer> traderIds = new ArrayList<>(TRADER_IDS);
         for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
             Collections.shuffle(traderIds, random);
-            for (int index = 0; index < traderIds.size() - 2; index += 2) {
+            // The last market sometimes has stops but no open interest.
+            int holderCount = marketId == MARKET_COUNT && random.nextInt(4) == 0 ? 0 : traderIds.size() - 2;
+            for (int index = 0; index < holderCount; index += 2) {
                 long lots = random.nextLong(1, 34);
                 placeOrder(
                         driver, traderIds.get(index), new OrderRequest(marketId, Side.SELL, lots, START_PRICE_TICKS));
@@ -113,12 +115,9 @@ final class ReportOrderPropertyTest {
                         traderIds.get(index + 1),
                         new OrderRequest(marketId, Side.BUY, lots, START_PRICE_TICKS));
             }
-            // Several stops in one market would compete for its book, in the order in which their accounts get prices.
-            var stop = new OrderRequest(marketId, Side.SELL, 5, 0);
-            stop.isMarket = true;
-            stop.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
-            stop.triggerPriceTicks = random.nextLong(6_000, START_PRICE_TICKS);
-            placeOrder(driver, TRADER_IDS.get(marketId), stop);
+            for (int traderId : traderIds) {
+                placeOrder(driver, traderId, drawStop(random, marketId));
+            }
             for (long distanceTicks = 1_000; distanceTicks <= 3_000; distanceTicks += 400) {
                 placeOrder(
                         driver, MAKER_ID, new OrderRequest(marketId, Side.BUY, 3, START_PRICE_TICKS - distanceTicks));
@@ -126,6 +125,16 @@ final class ReportOrderPropertyTest {
                         driver, MAKER_ID, new OrderRequest(marketId, Side.SELL, 3, START_PRICE_TICKS + distanceTicks));
             }
         }
+    }
+
+    /** The stops of one market compete for its book, and those of one account for its margin. */
+    private static OrderRequest drawStop(Random random, int marketId) {
+        boolean isSell = random.nextBoolean();
+        var stop = new OrderRequest(marketId, isSell ? Side.SELL : Side.BUY, random.nextLong(1, 8), 0);
+        stop.isMarket = true;
+        stop.triggerKind = isSell ? TriggerKind.MARK_AT_OR_BELOW : TriggerKind.MARK_AT_OR_ABOVE;
+        stop.triggerPriceTicks = START_PRICE_TICKS + (isSell ? -1 : 1) * random.nextLong(1, 4_000);
+        return stop;
     }
 
     /** Moves each market by up to {@code maxMoveTicks}. Its sources deviate from that by up to a tenth as much. */

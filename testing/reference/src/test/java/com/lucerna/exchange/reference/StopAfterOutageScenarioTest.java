@@ -369,6 +369,13 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         placeSellStop(C, 1, 97.95);
         IntStream.range(0, 99).forEach(_ -> placeSellStop(A, 100, 99));
         reportFirstMarketAfterGap(isOutage);
+        if (isOutage) {
+            // All stops wait for an open market's report. A halted market delays only those of its holders.
+            reportPrice(1, 97.95);
+            assertThat(getPositionLots(C)).isOne();
+            reportPrice(1, 98);
+            driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        }
         driver.drainPendingWork();
         reportPrice(1, 97.95);
 

@@ -136,11 +136,15 @@ public final class Market {
     }
 
     public boolean hasOpenOrders() {
-        return bids.getOrderCount() > 0
-                || asks.getOrderCount() > 0
-                || deferredOrderCount > 0
-                || !risingTriggers.isEmpty()
-                || !fallingTriggers.isEmpty();
+        return bids.getOrderCount() > 0 || asks.getOrderCount() > 0 || hasUntriggeredOrders();
+    }
+
+    boolean hasOpenInterest() {
+        return MarketRecord.OPEN_INTEREST_LOTS.get(record) > 0;
+    }
+
+    boolean hasUntriggeredOrders() {
+        return deferredOrderCount > 0 || !risingTriggers.isEmpty() || !fallingTriggers.isEmpty();
     }
 
     /** Returns whether the market is settling or delisted. */

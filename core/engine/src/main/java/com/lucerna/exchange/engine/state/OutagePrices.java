@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import java.util.function.Predicate;
 
 /**
  * Tells which marks still depend on a report from before the last outage. Equity that mixes such a mark with newer ones
@@ -67,13 +68,30 @@ public final class OutagePrices {
         return false;
     }
 
-    /** Returns whether any account has a position with an outdated mark. */
-    public static boolean hasOutdatedOpenInterest(ExchangeState state) {
+    /**
+     * Returns whether a report can still replace an outdated mark on which a position or a trigger depends. Stops compete
+     * for books and margin, so none fires until then.
+     */
+    public static boolean pausesTriggers(ExchangeState state) {
+        return isProtectionActive(state) && hasOutdatedMarket(state, market -> awaitsReport(state, market));
+    }
+
+    /** The risk scan follows the triggers, and also waits for the positions at a frozen mark that is outdated. */
+    public static boolean pausesRiskScan(ExchangeState state) {
         return isProtectionActive(state)
-                && state.markets.markSourceTimes.hasMarketBefore(getOutageEndMs(state), marketId -> {
-                    Market market = state.markets.getMarket(marketId);
-                    return MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0 && isOutdated(state, market);
-                });
+                && hasOutdatedMarket(state, market -> market.hasOpenInterest() || awaitsReport(state, market));
+    }
+
+    private static boolean awaitsReport(ExchangeState state, Market market) {
+        return (market.hasOpenInterest() || market.hasUntriggeredOrders())
+                && (market.hasMode(MarketMode.OPEN) || defersFreeze(state, market));
+    }
+
+    private static boolean hasOutdatedMarket(ExchangeState state, Predicate<Market> filter) {
+        return state.markets.markSourceTimes.hasMarketBefore(getOutageEndMs(state), marketId -> {
+            Market market = state.markets.getMarket(marketId);
+            return isOutdated(state, market) && filter.test(market);
+        });
     }
 
     private static long getOutageEndMs(ExchangeState state) {

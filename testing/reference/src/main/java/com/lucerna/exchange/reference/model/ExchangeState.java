@@ -2,6 +2,8 @@ package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -139,6 +141,18 @@ final class ExchangeState {
                 && steadyMs < graceEndTimeMs
                 && market.markSourceTimeMs < graceEndTimeMs - 30_000
                 && !market.isRetired();
+    }
+
+    /** Returns whether a report can still replace an outdated mark on which a position or a trigger depends. */
+    boolean awaitsReports() {
+        return markets.values().stream()
+                .filter(this::isOutdated)
+                .filter(market -> market.mode == MarketMode.OPEN
+                        || (market.mode != MarketMode.HALTED && market.precedesOutageEnd(market.markSourceTimeMs)))
+                .anyMatch(market -> computeOpenInterestLots(market) > 0
+                        || openOrders.values().stream()
+                                .anyMatch(order ->
+                                        order.market.id == market.id && order.status == OrderStatus.UNTRIGGERED));
     }
 
     boolean hasOutdatedPosition(Account account) {

@@ -350,6 +350,9 @@ final class OrderEntry {
 
     /** Returns the orders whose trigger is due, in firing order. */
     List<Order> findDueTriggers() {
+        if (state.awaitsReports()) {
+            return List.of();
+        }
         return state.openOrders.values().stream()
                 .filter(order -> !order.isDeferred && isDue(order))
                 .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
@@ -368,6 +371,9 @@ final class OrderEntry {
 
     /** Returns the orders that were deferred in an earlier round, in the order of their retries. */
     List<Order> findRetries() {
+        if (state.awaitsReports()) {
+            return List.of();
+        }
         return state.openOrders.values().stream()
                 .filter(order -> order.isDeferred && order.deferralRound < state.retryRound)
                 .sorted(Comparator.<Order>comparingLong(order -> order.deferralRound)

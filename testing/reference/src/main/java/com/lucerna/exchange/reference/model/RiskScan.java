@@ -52,6 +52,7 @@ final class RiskScan {
 
     boolean hasPendingWork() {
         return (phase != Phase.IDLE || state.isScanRequested)
+                && !state.awaitsReports()
                 && state.markets.values().stream()
                         .noneMatch(market -> state.isOutdated(market) && state.computeOpenInterestLots(market) > 0);
     }

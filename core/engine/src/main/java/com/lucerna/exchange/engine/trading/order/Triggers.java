@@ -86,12 +86,13 @@ public final class Triggers {
 
     public boolean hasDueOrders() {
         recheckSkippedOrders();
-        return findNextRetry() != NO_RECORD || (mayHaveDueOrders && findNextDueOrder() != NO_RECORD);
+        return !OutagePrices.pausesTriggers(state)
+                && (findNextRetry() != NO_RECORD || (mayHaveDueOrders && findNextDueOrder() != NO_RECORD));
     }
 
     public void fireDueOrders() {
         recheckSkippedOrders();
-        int budget = SLICE_BUDGET;
+        int budget = OutagePrices.pausesTriggers(state) ? 0 : SLICE_BUDGET;
         while (budget > 0 && mayHaveDueOrders) {
             long order = findNextDueOrder();
             if (order == NO_RECORD) {

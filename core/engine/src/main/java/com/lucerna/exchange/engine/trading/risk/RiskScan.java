@@ -93,7 +93,7 @@ public final class RiskScan {
      * deleveraging queues, so the outcome for one depends on the equity of the others.
      */
     public boolean hasWork() {
-        return isInProgressOrRequested() && !OutagePrices.hasOutdatedOpenInterest(state);
+        return isInProgressOrRequested() && !OutagePrices.pausesRiskScan(state);
     }
 
     private boolean isInProgressOrRequested() {
