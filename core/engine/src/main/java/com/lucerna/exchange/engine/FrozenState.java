@@ -21,6 +21,16 @@ public interface FrozenState extends AutoCloseable {
      */
     int encodeNextChunk(MutableDirectBuffer target, int offset);
 
+    /** Returns roughly the number of records that the walk will encode. */
+    default long getRecordCount() {
+        return 0;
+    }
+
+    /** Sorts or encodes ahead of the walk, with the same result, and returns 0 if there was no such work. Any threads may call it. */
+    default int runSharedTask() {
+        return 0;
+    }
+
     /** Returns the accounts with a withdrawal that the walk has passed since the last call, by ascending account id. */
     List<StateAudit.WithdrawalTotal> drainWithdrawalTotals();
 

@@ -87,6 +87,7 @@ final class ConsensusAgent implements Agent {
             workCount++;
         }
         workCount += parts.replica.getHasher().hashOutputs() + parts.verifier.verifyOutputs(nowNs);
+        parts.snapshots.setLogBusy(parts.log.getDurableIndex() < parts.log.getLastIndex(), nowNs);
         parts.snapshots.setEndedEpoch(parts.replica.getSubmittedState().getEpoch() - 1);
         parts.snapshots.setSignablePosition(
                 parts.raft.isRecovered() ? parts.replica.getProgress().getVerifiedPosition() : 0);

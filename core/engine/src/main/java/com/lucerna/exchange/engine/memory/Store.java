@@ -30,6 +30,9 @@ public final class Store {
     /** A table that is empty on a calm day can grow by megabytes in a crash, and a huge page's fault takes milliseconds. */
     private static final int HEADROOM_DIVISOR = 400;
 
+    /** The work of the open view, whose walking thread is its owner. */
+    public final SharedTasks viewTasks = new SharedTasks();
+
     private final List<Region> regions = new ArrayList<>();
     private final List<Table> copiedTables = new ArrayList<>();
     private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES);
@@ -73,6 +76,14 @@ public final class Store {
             throw new IllegalStateException(
                     "reservedCopyBytes=" + reservedCopyBytes + " exceeds poolCapacityBytes=" + POOL_CAPACITY_BYTES);
         }
+    }
+
+    public long countCopiedRecords() {
+        long recordCount = 0;
+        for (int i = 0; i < copiedTables.size(); i++) {
+            recordCount += copiedTables.get(i).countUsedRecords();
+        }
+        return recordCount;
     }
 
     private void setCopyThreshold(long threshold) {

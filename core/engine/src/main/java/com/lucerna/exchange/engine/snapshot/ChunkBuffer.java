@@ -71,10 +71,19 @@ final class ChunkBuffer implements AutoCloseable {
         return cursor - header >= FULL_LENGTH;
     }
 
-    /** Encodes {@link #record}. */
-    void appendRecord() {
-        cursor = codec.encodeRecord(record, cursor);
-        RECORD_COUNT.add(header, 1);
+    /** Appends the encoded records of {@code batch} from {@code firstOrdinal} until the chunk is full, and returns the next ordinal. */
+    int appendRecords(RecordBatch batch, int firstOrdinal) {
+        long start = batch.getEncoding(firstOrdinal);
+        long fullAddress = start + FULL_LENGTH - (cursor - header);
+        int ordinal = firstOrdinal;
+        while (ordinal < batch.recordCount && batch.getEncoding(ordinal) < fullAddress) {
+            ordinal++;
+        }
+        long length = batch.getEncoding(ordinal) - start;
+        UnsafeApi.copyMemory(start, cursor, length);
+        cursor += length;
+        RECORD_COUNT.add(header, ordinal - firstOrdinal);
+        return ordinal;
     }
 
     /** Copies the encoded chunk, and returns its length. */

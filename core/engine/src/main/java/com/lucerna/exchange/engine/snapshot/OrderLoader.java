@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordSorter;
+import com.lucerna.exchange.engine.memory.SharedTasks;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.snapshot.OrderPartitions.ChunkRuns;
 import com.lucerna.exchange.engine.state.AccountState;

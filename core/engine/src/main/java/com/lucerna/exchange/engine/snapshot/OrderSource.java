@@ -15,12 +15,28 @@ record OrderSource(RecordSource orders, FrozenTable extensions, long scratch) im
         if (!orders.readNextRecord(target)) {
             return false;
         }
-        if (OrderRecord.isRejection(target)) {
-            OrderRecord.FILLED_NOTIONAL.set(target, OrderExtensionRecord.TERMS_HASH.get(readExtension(target)));
-        } else if (OrderRecord.getStatus(target) == OrderRecord.STATUS_UNTRIGGERED) {
-            OrderRecord.PRIORITY.set(target, OrderExtensionRecord.RETRY_ROUND.get(readExtension(target)));
-        }
+        packExtension(target, scratch);
         return true;
+    }
+
+    @Override
+    public Runnable claimRecords(RecordBatch batch) {
+        Runnable copier = orders.claimRecords(batch);
+        return () -> {
+            copier.run();
+            for (int ordinal = 0; ordinal < batch.recordCount; ordinal++) {
+                packExtension(batch.getRecord(ordinal), batch.scratch);
+            }
+        };
+    }
+
+    private void packExtension(long target, long extension) {
+        if (OrderRecord.isRejection(target)) {
+            OrderRecord.FILLED_NOTIONAL.set(
+                    target, OrderExtensionRecord.TERMS_HASH.get(readExtension(target, extension)));
+        } else if (OrderRecord.getStatus(target) == OrderRecord.STATUS_UNTRIGGERED) {
+            OrderRecord.PRIORITY.set(target, OrderExtensionRecord.RETRY_ROUND.get(readExtension(target, extension)));
+        }
     }
 
     /** Moves those fields from a decoded order to its extension. */
@@ -35,8 +51,8 @@ record OrderSource(RecordSource orders, FrozenTable extensions, long scratch) im
         }
     }
 
-    private long readExtension(long order) {
-        extensions.readRecord(OrderRecord.EXTENSION.get(order), scratch);
-        return scratch;
+    private long readExtension(long order, long extension) {
+        extensions.readRecord(OrderRecord.EXTENSION.get(order), extension);
+        return extension;
     }
 }

@@ -31,23 +31,56 @@ final class SortedRecordSource implements RecordSource {
             FrozenTable table, int precedingCount, long scratch, int keyPrefixBytes, LongUnaryOperator keyFunction) {
         this.table = table;
         RecordSorter.reserveBuffer(table.store(), (long) precedingCount + table.indexLimit());
-        sorter = new RecordSorter(table.store(), precedingCount, table.indexLimit(), table.indexLimit(), index -> {
-            table.readPrefix(index, keyPrefixBytes, scratch);
-            return keyFunction.applyAsLong(scratch);
-        });
+        sorter = new RecordSorter(
+                table.store(),
+                precedingCount,
+                table.indexLimit(),
+                table.indexLimit(),
+                table.store().viewTasks,
+                (index, record) -> {
+                    table.readPrefix(index, keyPrefixBytes, record);
+                    return keyFunction.applyAsLong(record);
+                },
+                scratch);
     }
 
     @Override
     public boolean readNextRecord(long target) {
         if (readCount++ % PREFETCH_GROUP_SIZE == 0) {
             for (int distance = 0; distance < PREFETCH_GROUP_SIZE; distance++) {
-                long record = table.getLiveRecord(sorter.peekIndex(distance));
-                prefetcher.touchLine(record);
-                prefetcher.touchLine(record + table.recordBytes() - 1);
+                prefetchRecord(prefetcher, sorter.peekIndex(distance));
             }
         }
         int index = sorter.pollIndex();
         table.readRecord(index, target);
         return index != NO_INDEX;
+    }
+
+    @Override
+    public Runnable claimRecords(RecordBatch batch) {
+        int capacity = batch.getCapacity();
+        for (int index; batch.recordCount < capacity && (index = sorter.pollIndex()) != NO_INDEX; batch.recordCount++) {
+            batch.indexes[batch.recordCount] = index;
+        }
+        return () -> copyRecords(batch);
+    }
+
+    private void copyRecords(RecordBatch batch) {
+        var batchPrefetcher = new Prefetcher();
+        for (int start = 0; start < batch.recordCount; start += PREFETCH_GROUP_SIZE) {
+            int end = Math.min(batch.recordCount, start + PREFETCH_GROUP_SIZE);
+            for (int ordinal = start; ordinal < end; ordinal++) {
+                prefetchRecord(batchPrefetcher, batch.indexes[ordinal]);
+            }
+            for (int ordinal = start; ordinal < end; ordinal++) {
+                table.readRecord(batch.indexes[ordinal], batch.getRecord(ordinal));
+            }
+        }
+    }
+
+    private void prefetchRecord(Prefetcher threadPrefetcher, int index) {
+        long record = table.getLiveRecord(index);
+        threadPrefetcher.touchLine(record);
+        threadPrefetcher.touchLine(record + table.recordBytes() - 1);
     }
 }

@@ -28,6 +28,8 @@ public final class StateEncoder implements FrozenState {
     private static final int ID_PREFIX_BYTES = 24;
 
     private final Store store;
+    private final SectionEncoder sections;
+    private final long recordCount;
     private final FrozenTable global;
     private final FrozenTable markets;
     private final FrozenTable accounts;
@@ -49,7 +51,7 @@ public final class StateEncoder implements FrozenState {
     // Created by the walking thread.
     private @Nullable ChunkBuffer buffer;
     private @Nullable StateAuditor auditor;
-    private @Nullable RecordSource source;
+
     private int sectionIndex;
     private int chunkIndex;
     private int recordIndex;
@@ -57,6 +59,8 @@ public final class StateEncoder implements FrozenState {
 
     public StateEncoder(ExchangeState state) {
         store = state.store;
+        sections = new SectionEncoder(store.viewTasks);
+        recordCount = store.countCopiedRecords();
         long viewPosition = store.openView();
         global = state.globalTable.freezeTable(viewPosition);
         markets = state.markets.table.freezeTable(viewPosition);
@@ -75,6 +79,16 @@ public final class StateEncoder implements FrozenState {
         entryCount = state.idempotency.table.getRecordCount();
         closedLists = state.knownOrders.describeClosedLists();
         formatVersion = ChunkBuffer.getFormatVersion(state.getRulesVersion());
+    }
+
+    @Override
+    public long getRecordCount() {
+        return recordCount;
+    }
+
+    @Override
+    public int runSharedTask() {
+        return store.viewTasks.runUnclaimedTask() ? 1 : 0;
     }
 
     @Override
@@ -117,6 +131,7 @@ public final class StateEncoder implements FrozenState {
             return;
         }
         isClosed = true;
+        sections.close();
 
         if (buffer != null) {
             buffer.close();
@@ -130,21 +145,17 @@ public final class StateEncoder implements FrozenState {
 
     /** Returns the number of records that it encoded, and moves to the next section after the last one. */
     private int fillChunk(Section section, ChunkBuffer chunk, StateAuditor totals) {
-        RecordSource records = source == null ? openSource(section, chunk.scratch) : source;
-        source = records;
-        while (!chunk.isFull()) {
-            if (!records.readNextRecord(chunk.record)) {
-
-                source = null;
-                sectionIndex++;
-                recordIndex = 0;
-                break;
-            }
-            chunk.appendRecord();
-            totals.addRecord(section, chunk.record);
-            recordIndex++;
+        if (!sections.isSectionOpen()) {
+            sections.openSection(openSource(section, chunk.scratch));
         }
-        return ChunkBuffer.RECORD_COUNT.get(chunk.header);
+        sections.fillChunk(section, chunk, totals);
+        int chunkRecordCount = ChunkBuffer.RECORD_COUNT.get(chunk.header);
+        recordIndex += chunkRecordCount;
+        if (!sections.isSectionOpen()) {
+            sectionIndex++;
+            recordIndex = 0;
+        }
+        return chunkRecordCount;
     }
 
     private RecordSource openSource(Section section, long scratch) {

@@ -3,11 +3,11 @@ package com.lucerna.exchange.replication.snapshot;
 import java.util.function.IntSupplier;
 import org.agrona.concurrent.SleepingMillisIdleStrategy;
 
-/** Threads that take the page faults of a restore or an offline replay. They change no state. */
+/** Threads that take the page faults of an engine, and the shared tasks of a restore or a save. They change no result. */
 public final class MemoryMaintainer implements AutoCloseable {
     private volatile boolean isClosed;
 
-    /** Starts {@code threadCount} threads; {@code maintenance} is the {@code maintainMemory} of an engine or restorer. */
+    /** Starts {@code threadCount} threads; {@code maintenance} returns 0 when it has no work. */
     public MemoryMaintainer(IntSupplier maintenance, int threadCount) {
         for (int i = 0; i < threadCount; i++) {
             Thread.ofPlatform().name("memory-maintainer").daemon().start(() -> {

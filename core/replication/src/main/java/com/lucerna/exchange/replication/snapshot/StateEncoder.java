@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.transport.Processors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks a frozen epoch one chunk at a time, and computes its checkpoint. It does not close the frozen view. */
 public final class StateEncoder {
+    private static final long RECORDS_PER_THREAD = 1 << 20;
+    /** Most CPUs stay with the order path. More threads would outrun the hashing. */
+    private static final int MAX_THREAD_COUNT = Math.min(4, Processors.COUNT / 4);
+
     private final FrozenEpoch epoch;
+    private @Nullable MemoryMaintainer threads;
     private final List<ChunkDescriptor> chunks = new ArrayList<>();
     private final Consumer<WithdrawalLeaves> pageConsumer;
     private final List<WithdrawalLeaf> openPage = new ArrayList<>();
@@ -39,6 +45,9 @@ public final class StateEncoder {
     public @Nullable ChunkDescriptor encodeNextChunk(ExpandableArrayBuffer target) {
         int length;
         if (chunks.isEmpty()) {
+            threads = new MemoryMaintainer(
+                    epoch.engine()::runSharedTask,
+                    Math.clamp(epoch.engine().getRecordCount() / RECORDS_PER_THREAD, 0, MAX_THREAD_COUNT));
             byte[] clusterChunk = epoch.cluster().encode();
             target.putBytes(0, clusterChunk);
             length = clusterChunk.length;
@@ -47,10 +56,18 @@ public final class StateEncoder {
             epoch.engine().drainWithdrawalTotals().forEach(this::addLeaf);
         }
         if (length == 0) {
+            stopThreads();
             return null;
         }
         chunks.add(ChunkDescriptor.describeNext(chunks, length, ChunkDescriptor.hashChunk(target, length)));
         return chunks.getLast();
+    }
+
+    /** Must follow a walk that ends before the last chunk. */
+    public void stopThreads() {
+        if (threads != null) {
+            threads.close();
+        }
     }
 
     public ChunkDescriptor getChunk(int chunkIndex) {

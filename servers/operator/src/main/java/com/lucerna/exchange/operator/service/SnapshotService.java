@@ -35,6 +35,9 @@ public interface SnapshotService {
     /** Reports the last epoch that the committed log has ended, whose snapshot a fast replay may have skipped. */
     void setEndedEpoch(long epoch);
 
+    /** Reports whether the log has entries that await their sync. A save is faster while it has none. Called in every duty cycle. */
+    void setLogBusy(boolean isBusy, long nowNs);
+
     /** Reports whether the log takes no further entries, so that this operator cannot reach a registered epoch. */
     void setLogFull(boolean isFull);
 

@@ -59,6 +59,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private static final int COMMAND_CAPACITY = 256;
     private static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** After this time without a sync, the next request is unlikely to meet a snapshot's write. */
+    private static final long MIN_LOG_IDLE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long NOT_IDLE = Long.MAX_VALUE;
+
     private final Network network;
     private final SnapshotCallbacks callbacks;
     private final NanoClock clock;
@@ -80,6 +85,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final AtomicLong signablePosition = new AtomicLong();
     private final AtomicLong endedEpoch = new AtomicLong();
     private volatile boolean isLogFull;
+    private final AtomicLong logIdleSinceNs = new AtomicLong(NOT_IDLE);
     private final AtomicBoolean isSaveUrgent = new AtomicBoolean();
     private volatile SnapshotStatus status = SnapshotStatus.EMPTY;
     private volatile boolean isClosed;
@@ -161,6 +167,13 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     @Override
     public void setEndedEpoch(long epoch) {
         endedEpoch.setRelease(epoch);
+    }
+
+    @Override
+    public void setLogBusy(boolean isBusy, long nowNs) {
+        if (isBusy != (logIdleSinceNs.getPlain() == NOT_IDLE)) {
+            logIdleSinceNs.setRelease(isBusy ? NOT_IDLE : nowNs);
+        }
     }
 
     @Override
@@ -340,7 +353,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         if (!saver.isBlockDue()) {
             return 0;
         }
-        saver.saveNextBlock();
+        saver.saveNextBlock(logIdleSinceNs.getAcquire() <= clock.nanoTime() - MIN_LOG_IDLE_NS);
         isUpdateNeeded |= !saver.isSaving();
         return 1;
     }

@@ -34,10 +34,15 @@ public final class SnapshotSaver {
     /** A save should take at most this fraction of an epoch, so that the engine can freeze at the next one. */
     private static final int EPOCH_FRACTION_DENOMINATOR = 3;
 
-    /** Withdrawals wait for the checkpoint, so a save that has lasted this long continues at a higher rate. */
+    /** Withdrawals wait for the checkpoint, so a save is paced to end within this time, and continues at a higher rate after it. */
     private static final long LATE_SAVE_NS = TimeUnit.SECONDS.toNanos(20);
 
     private static final long LATE_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
+
+    /** A low estimate, for a state that has outgrown its last snapshot. */
+    private static final int BYTES_PER_RECORD = 24;
+    /** The share of its bytes, as a divisor, for which a block is charged while the log is idle. */
+    private static final int IDLE_SPEEDUP = 16;
 
     private static final long EXPEDITED_BYTES_PER_SECOND = 250 * Pacer.BYTES_PER_MIB;
 
@@ -122,7 +127,7 @@ public final class SnapshotSaver {
     private void openSave(FrozenEpoch epoch) {
         delayedEpoch = null;
         try {
-            var pacer = new Pacer(clock, chooseBytesPerSecond(epoch.cluster().copyState()));
+            var pacer = new Pacer(clock, chooseBytesPerSecond(epoch));
             var leaves = new LeavesWriter(store.getVolume().create(SnapshotStore.SCRATCH_LEAVES_NAME), io);
             leavesWriter = leaves;
             save = new Save(
@@ -144,7 +149,7 @@ public final class SnapshotSaver {
     }
 
     /** Writes the next block, after encoding its chunk, or finishes. An I/O error abandons the save; the next epoch tries again. */
-    public void saveNextBlock() {
+    public void saveNextBlock(boolean isLogIdle) {
         if (delayedEpoch != null) {
             openSave(delayedEpoch);
         }
@@ -161,7 +166,7 @@ public final class SnapshotSaver {
                 if (clock.nanoTime() - current.startNs() > LATE_SAVE_NS) {
                     current.pacer().raiseRate(LATE_BYTES_PER_SECOND);
                 }
-                current.pacer().consumeBytes(blockBytes);
+                current.pacer().consumeBytes(isLogIdle ? blockBytes / IDLE_SPEEDUP : blockBytes);
                 writtenBytes += blockBytes;
             }
         } catch (UncheckedIOException e) {
@@ -186,6 +191,7 @@ public final class SnapshotSaver {
             save = null;
             chunk = null;
             savingGauge.setValue(0);
+            abandoned.encoder().stopThreads();
             abandoned.epoch().engine().close();
             abandoned.file().close();
         }
@@ -220,16 +226,19 @@ public final class SnapshotSaver {
                 lastDurationMs);
     }
 
-    private long chooseBytesPerSecond(ClusterState state) {
-        long bytesPerSecond = settings.saveMibPerSecond() * Pacer.BYTES_PER_MIB;
-        List<SnapshotManifest> manifests = store.getManifests();
-        if (previousState != null && state.getEpoch() > previousState.getEpoch() && !manifests.isEmpty()) {
+    private long chooseBytesPerSecond(FrozenEpoch epoch) {
+        ClusterState state = epoch.cluster().copyState();
+        long durationMs = TimeUnit.NANOSECONDS.toMillis(LATE_SAVE_NS);
+        if (previousState != null && state.getEpoch() > previousState.getEpoch()) {
             long epochLengthMs =
                     (state.getTimeMs() - previousState.getTimeMs()) / (state.getEpoch() - previousState.getEpoch());
-            long durationMs = Math.max(1, epochLengthMs / EPOCH_FRACTION_DENOMINATOR);
-            bytesPerSecond = Math.max(bytesPerSecond, manifests.getFirst().getFileBytes() * 1000 / durationMs);
+            durationMs = Math.clamp(epochLengthMs / EPOCH_FRACTION_DENOMINATOR, 1, durationMs);
         }
         previousState = state;
-        return bytesPerSecond;
+        List<SnapshotManifest> manifests = store.getManifests();
+        long expectedBytes = Math.max(
+                manifests.isEmpty() ? 0 : manifests.getFirst().getFileBytes(),
+                epoch.engine().getRecordCount() * BYTES_PER_RECORD);
+        return Math.max(settings.saveMibPerSecond() * Pacer.BYTES_PER_MIB, expectedBytes * 1000 / durationMs);
     }
 }

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.engine.snapshot;
+package com.lucerna.exchange.engine.memory;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Runs independent tasks on the owning thread, and on whichever other threads offer help meanwhile. Their timing can
  * change where a derived record is allocated, which never affects a result.
  */
-final class SharedTasks {
+public final class SharedTasks {
     private final List<Task> unclaimedTasks = new ArrayList<>();
 
     /** The owner's list of the tasks that it has not yet awaited, oldest first. */
@@ -21,7 +21,7 @@ final class SharedTasks {
         private volatile boolean hasEnded;
 
         /** Stays set if an Error ends a helping thread. */
-        private @Nullable RuntimeException failure = new IllegalStateException("a task of the restore did not finish");
+        private @Nullable RuntimeException failure = new IllegalStateException("a shared task did not finish");
 
         Task(Runnable action) {
             this.action = action;
@@ -43,7 +43,7 @@ final class SharedTasks {
         }
     }
 
-    void submitTask(Runnable action) {
+    public void submitTask(Runnable action) {
         var task = new Task(action);
         pendingTasks.add(task);
         synchronized (unclaimedTasks) {
@@ -52,7 +52,7 @@ final class SharedTasks {
     }
 
     /** Runs tasks until all but the last {@code maxPendingCount} have ended, and throws the failure of the first that failed. */
-    void awaitTasks(int maxPendingCount) {
+    public void awaitTasks(int maxPendingCount) {
         while (pendingTasks.size() > maxPendingCount) {
             Task oldest = pendingTasks.getFirst();
             while (!oldest.hasEnded && runUnclaimedTask()) {
@@ -67,7 +67,7 @@ final class SharedTasks {
     }
 
     /** Returns whether there was a task to run. Any thread may call it. */
-    boolean runUnclaimedTask() {
+    public boolean runUnclaimedTask() {
         Task task = claimTask();
         if (task != null) {
             task.completeTask();
@@ -76,7 +76,7 @@ final class SharedTasks {
     }
 
     /** Drops the unclaimed tasks and waits for the others, so that the caller may unmap their memory. */
-    void cancelTasks() {
+    public void cancelTasks() {
         synchronized (unclaimedTasks) {
             pendingTasks.removeAll(unclaimedTasks);
             unclaimedTasks.clear();
