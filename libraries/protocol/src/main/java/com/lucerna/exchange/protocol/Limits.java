@@ -17,6 +17,9 @@ public final class Limits {
     /** A gateway serves the sessions from this slot on with the threads that it keeps for market data. */
     public static final int FIRST_MARKET_DATA_SLOT = 1 << 15;
 
+    /** The observer's slot for a gateway's own bulk reads. No client can cause them, so they have no rate limit. */
+    public static final int BULK_OBSERVER_SLOT = 1;
+
     public static final int MAX_MARKET_ID = 2_048;
     /** Also the highest key id. */
     public static final int MAX_ACCOUNT_ID = (1 << 26) - 1;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.lucerna.exchange.protocol.Limits;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * The work that an account may cause through one gateway. Thread-safe.
@@ -76,6 +77,13 @@ record AccountBudget(
      */
     long getWindowSize() {
         return Math.max(MIN_WINDOW_SIZE, orders.getTokenCount(WINDOW_NS));
+    }
+
+    /** Returns whether a new budget would allow no more than this one. */
+    boolean isFull(long nowNs) {
+        return unansweredCount.get() == 0
+                && Stream.of(orders, cancels, reads, replyBlocks, resumes, pacing)
+                        .allMatch(bucket -> bucket.getRefillTimeNs(nowNs) <= 0);
     }
 
     boolean isWindowFull() {

@@ -13,9 +13,7 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;
 
@@ -35,7 +33,7 @@ public final class Gateway {
     private final ClusterDirectory directory;
     private final WatermarkStore watermarkStore;
     private final Metrics metrics;
-    private final Map<Integer, AccountBudget> budgetsByAccountId = new ConcurrentHashMap<>();
+    private final AccountBudgets budgets = new AccountBudgets();
     private List<FeedSource> relays = List.of();
     private List<InetSocketAddress> archives = List.of();
     private ExchangeHistory history = ExchangeHistory.ORIGINAL;
@@ -149,14 +147,13 @@ public final class Gateway {
         return ApiKey.derive(masterSecrets.getSecretsSinceStart().getFirst(), Limits.OBSERVER_KEY_ID);
     }
 
-    /** Returns the account's budget, which all its sessions on this gateway share and a reconnect does not refill. */
-    AccountBudget getBudget(int accountId, long nowNs) {
-        return budgetsByAccountId.computeIfAbsent(accountId, _ -> AccountBudget.createFull(nowNs));
+    AccountBudgets getBudgets() {
+        return budgets;
     }
 
     /** Applies the rate limit that an account had at the input {@code position}, if it has a budget here. */
     void setRateLimit(int accountId, int requestsPerSecond, long position) {
-        AccountBudget budget = budgetsByAccountId.get(accountId);
+        AccountBudget budget = budgets.findBudget(accountId);
         if (budget == null) {
             return;
         }
@@ -169,13 +166,13 @@ public final class Gateway {
     }
 
     /** Returns a budget that no account and no other connection shares. */
-    static AccountBudget createObserverBudget(long nowNs) {
+    static AccountBudget createObserverBudget(int slot, long nowNs) {
         AccountBudget budget = AccountBudget.createFull(nowNs);
         budget.setRates(
                 /* position= */ 0,
                 OBSERVER_REQUESTS_PER_SECOND,
                 OBSERVER_REQUESTS_PER_SECOND,
-                OBSERVER_REQUESTS_PER_SECOND);
+                slot == Limits.BULK_OBSERVER_SLOT ? Integer.MAX_VALUE : OBSERVER_REQUESTS_PER_SECOND);
         budget.depthLevels().setLimit(OBSERVER_DEPTH_LEVELS_PER_SECOND);
         return budget;
     }

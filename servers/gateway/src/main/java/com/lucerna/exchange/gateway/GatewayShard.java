@@ -248,6 +248,7 @@ public final class GatewayShard implements Agent {
             sessions.abandonLogin(client);
         }
         SubscriptionService.cancelAll(client);
+        sessions.releaseBudget(client);
         client.state = ClientConnection.State.CLOSED;
         client.link.close();
     }

@@ -121,7 +121,7 @@ final class SessionService {
     void startSession(ClientConnection client, LoginDecoder login) {
         if (login.keyId() == Limits.OBSERVER_KEY_ID && !parts.clients().isDraining()) {
             client.state = ClientConnection.State.OBSERVING;
-            client.budget = Gateway.createObserverBudget(parts.getTimeNs());
+            client.budget = Gateway.createObserverBudget(login.slot(), parts.getTimeNs());
             sendAcceptance(client, login.connectionNumber());
             return;
         }
@@ -311,11 +311,18 @@ final class SessionService {
                 : SessionEndReason.GATEWAY_LOST;
     }
 
+    /** Must precede the change of the connection's state to closed. */
+    void releaseBudget(ClientConnection client) {
+        if (client.budget != null && client.state != ClientConnection.State.OBSERVING) {
+            gateway.getBudgets().releaseBudget(client.accountId, parts.getTimeNs());
+        }
+    }
+
     private void acceptLogin(ClientConnection client, LoginOutputDecoder login) {
         client.state = ClientConnection.State.ACTIVE;
         client.accountId = login.accountId();
         client.scopes = (byte) login.scopes().getRaw();
-        client.budget = gateway.getBudget(login.accountId(), parts.getTimeNs());
+        client.budget = gateway.getBudgets().acquireBudget(login.accountId(), parts.getTimeNs());
         gateway.setRateLimit(login.accountId(), login.requestsPerSecond(), login.position());
         // Otherwise each new connection could send one frame beyond the budget.
         client.chargeResumeBudget(1, parts.getTimeNs());

@@ -8,6 +8,7 @@ import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ public final class BalanceEndpoints {
     }
 
     public CompletableFuture<JsonNode> getAccount(WebAccount account, boolean hasAllMarkets) {
-        return account.limitLists(() -> readAccount(account, hasAllMarkets).thenApplyAsync(view -> {
+        return account.limitLists(() -> readAccount(account, "", hasAllMarkets).thenApplyAsync(view -> {
             AccountState state = view.state();
             ObjectNode reply = addAvailableAmounts(account.formatPermissions(), state)
                     .put("totalWalletBalance", Json.formatCash(state.cash()))
@@ -56,16 +57,22 @@ public final class BalanceEndpoints {
         String symbol = parameters.has("symbol")
                 ? catalog.getMarket(parameters.getText("symbol")).getSymbol()
                 : "";
-        return account.limitLists(() -> readAccount(account, hasAllMarkets)
+        return account.limitLists(() -> readAccount(account, symbol, hasAllMarkets)
                 .thenApplyAsync(view -> formatPositions(view, symbol, hasAllMarkets)));
     }
 
     /** The margin tiers, and the marks of the markets that the account does not use, take a read of their own. */
-    private CompletableFuture<AccountView> readAccount(WebAccount account, boolean hasAllMarkets) {
+    private CompletableFuture<AccountView> readAccount(WebAccount account, String symbol, boolean hasAllMarkets) {
         return account.session.readAccount().thenCompose(state -> {
-            CompletableFuture<?> marketsRead =
-                    hasAllMarkets || !state.positions().isEmpty() ? catalog.readMarkets() : CompletableFuture.allOf();
-            return marketsRead.thenApply(_ -> new AccountView(state, catalog.getMarketsById()));
+            if (hasAllMarkets && symbol.isEmpty()) {
+                return catalog.readMarkets().thenApply(_ -> new AccountView(state, catalog.getMarketsById()));
+            }
+            List<Integer> marketIds = symbol.isEmpty()
+                    ? state.positions().stream()
+                            .map(AccountState.Position::marketId)
+                            .toList()
+                    : List.of(catalog.getMarket(symbol).getId());
+            return catalog.readMarketsById(marketIds).thenApply(markets -> new AccountView(state, markets));
         });
     }
 

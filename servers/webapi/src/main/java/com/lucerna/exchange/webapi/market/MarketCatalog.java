@@ -2,7 +2,9 @@ package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.MarketState;
+import com.lucerna.exchange.client.Queries;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.session.SharedRead;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +23,13 @@ public final class MarketCatalog {
     /** Rules before version 4 can rename a market. This bounds the time for which its old symbol selects it. */
     private static final long REFRESH_PERIOD_MS = 1_000;
 
+    /** A read of one market costs about as much as this many rows of the list of all. */
+    private static final int MARKETS_PER_SINGLE_READ = 16;
+
+    private static final int MAX_SINGLE_READS = 16;
+
     private final AsyncSession session;
+    private final Map<Integer, SharedRead<Market>> readsByMarketId = new HashMap<>();
     private final Map<String, Market> marketsBySymbol = new HashMap<>();
     private Map<Integer, Market> marketsById = Map.of();
     private final SharedRead<List<Market>> marketsRead;
@@ -43,6 +51,26 @@ public final class MarketCatalog {
     /** Reads all markets, linearizably. */
     public CompletableFuture<List<Market>> readMarkets() {
         return marketsRead.readValue();
+    }
+
+    /** Reads at least the markets with {@code marketIds}, linearizably, and yields them by id. The cost follows their number. */
+    public CompletableFuture<Map<Integer, Market>> readMarketsById(List<Integer> marketIds) {
+        if (marketIds.size() > Math.min(MAX_SINGLE_READS, marketsById.size() / MARKETS_PER_SINGLE_READ)) {
+            return readMarkets().thenApply(_ -> marketsById);
+        }
+        return Futures.collectAll(marketIds.stream().map(this::readMarket).toList())
+                .thenApply(markets ->
+                        markets.stream().collect(Collectors.toUnmodifiableMap(Market::getId, market -> market)));
+    }
+
+    private CompletableFuture<Market> readMarket(int marketId) {
+        return readsByMarketId
+                .computeIfAbsent(
+                        marketId,
+                        _ -> new SharedRead<>(
+                                () -> session.read(Queries.encodeMarketsQuery(marketId), MarketState::decodeList)
+                                        .thenApply(states -> new Market(states.getFirst()))))
+                .readValue();
     }
 
     /** Reads the markets unless the catalog has {@code symbol}, or any market if that is empty. */

@@ -8,6 +8,7 @@ import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.session.SharedRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -161,9 +162,12 @@ public final class MarketEndpoints {
 
     /** Returns one object if the call names a symbol, and otherwise a list for all markets. */
     private CompletableFuture<JsonNode> describeMarkets(Parameters parameters, Function<Market, ObjectNode> formatter) {
-        return catalog.readMarkets()
-                .thenApply(markets -> parameters.has("symbol")
-                        ? formatter.apply(catalog.getMarket(parameters.getText("symbol")))
-                        : Json.createArray(markets.stream().map(formatter)));
+        if (!parameters.has("symbol")) {
+            return catalog.readMarkets()
+                    .thenApply(markets -> Json.createArray(markets.stream().map(formatter)));
+        }
+        return catalog.resolveMarket(parameters.getText("symbol"))
+                .thenCompose(market -> catalog.readMarketsById(List.of(market.getId()))
+                        .thenApply(markets -> formatter.apply(Objects.requireNonNull(markets.get(market.getId())))));
     }
 }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.client.stream.StreamEvents;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -27,7 +28,9 @@ public final class PublicData implements SessionListener {
         this.session = new AsyncSession(group, options, this);
         this.catalog = new MarketCatalog(session);
         this.streams = new MarketStreams(group, session, catalog, this::findStatistics, maxStreams, clock);
-        this.tickers = new Tickers(session, catalog);
+        this.tickers = new Tickers(
+                new AsyncSession(group, options.withSlot(Limits.BULK_OBSERVER_SLOT), new SessionListener() {}),
+                catalog);
         session.getSession().subscribe(FeedKind.FILLS, 0, 1);
     }
 

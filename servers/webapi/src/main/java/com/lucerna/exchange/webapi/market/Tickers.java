@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.webapi.call.Futures;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,8 +25,8 @@ final class Tickers {
     private static final long MINUTE_MS = TimeUnit.MINUTES.toMillis(1);
     private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
-    /** Spaces the reads, which share the budget of public calls. */
-    private static final long PAGE_INTERVAL_MS = 10;
+    /** Bounds the archive's load, and the replies that queue before those of clients. */
+    private static final int MAX_CONCURRENT_READS = 8;
 
     private static final long RETRY_DELAY_MS = 1_000;
 
@@ -83,16 +84,18 @@ final class Tickers {
     }
 
     private void readReplayEnd(long expectedStartCount) {
-        var _ = session.readStatistics().whenComplete((exchange, failure) -> {
-            if (startCount != expectedStartCount) {
-                return;
-            }
-            if (failure == null) {
-                replayEndPosition = exchange.position();
-            } else {
-                session.scheduleTask(RETRY_DELAY_MS, () -> readReplayEnd(expectedStartCount));
-            }
-        });
+        var _ = session.getFirstLogin()
+                .thenCompose(_ -> session.readStatistics())
+                .whenComplete((exchange, failure) -> {
+                    if (startCount != expectedStartCount) {
+                        return;
+                    }
+                    if (failure == null) {
+                        replayEndPosition = exchange.position();
+                    } else {
+                        session.scheduleTask(RETRY_DELAY_MS, () -> readReplayEnd(expectedStartCount));
+                    }
+                });
     }
 
     void recordFeedPosition(long position) {
@@ -176,24 +179,25 @@ final class Tickers {
             completeFromMs = endMs + MINUTE_MS;
             markets.forEach(market -> incompleteMarketIds.add(market.getId()));
         }
-        CompletableFuture<Boolean> reads = CompletableFuture.completedFuture(true);
+        var readChains = new CompletableFuture<?>[MAX_CONCURRENT_READS];
+        Arrays.fill(readChains, CompletableFuture.allOf());
+        int readCount = 0;
         for (int marketId : List.copyOf(incompleteMarketIds)) {
             HistoryQuery<Candle> query = HistoryQuery.createCandleQuery(marketId, 1)
                     .withPeriod(endMs - DAY_MS, Math.max(endMs, completeFromMs) - 1);
-            reads = reads.thenCompose(_ -> readCandles(marketId, query, endMs));
+            int chainIndex = readCount++ % MAX_CONCURRENT_READS;
+            readChains[chainIndex] = readChains[chainIndex].thenCompose(_ -> readCandles(marketId, query, endMs));
         }
-        return reads.thenApply(_ -> completeFromMs - logTimeMs);
+        return CompletableFuture.allOf(readChains).thenApply(_ -> completeFromMs - logTimeMs);
     }
 
     /** A candle from {@code endMs} on is not final, and its overlap with the feed is unknown, so its market stays incomplete. */
     private CompletableFuture<Boolean> readCandles(int marketId, HistoryQuery<Candle> query, long endMs) {
-        var delay = new CompletableFuture<Boolean>();
-        session.scheduleTask(PAGE_INTERVAL_MS, () -> delay.complete(true));
-        return delay.thenCompose(_ -> query.readPage(session)).thenCompose(page -> {
+        return query.readPage(session).thenCompose(page -> {
             page.gaps().forEach(gap -> excludeGap(getStatistics(marketId), gap));
             for (Candle candle : page.rows()) {
                 if (candle.startTimeMs() >= endMs) {
-                    return delay;
+                    return CompletableFuture.completedFuture(false);
                 }
                 getStatistics(marketId).replaceMinute(candle);
             }
@@ -202,7 +206,7 @@ final class Tickers {
                 return readCandles(marketId, nextQuery, endMs);
             }
             incompleteMarketIds.remove(marketId);
-            return delay;
+            return CompletableFuture.completedFuture(true);
         });
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.MarketParameters.MarginTier;
 import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -15,8 +16,10 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,7 @@ class MarketChangeTest {
     private final WebFixture fixture = new WebFixture();
 
     private final Semaphore marketReads = new Semaphore(0);
+    private final List<Integer> singlyReadMarketIds = new CopyOnWriteArrayList<>();
     private TestConnection connection;
 
     @BeforeEach
@@ -157,6 +161,17 @@ class MarketChangeTest {
                 .containsExactly("20");
     }
 
+    @ParameterizedTest
+    @CsvSource({"v1/premiumIndex", "v2/positionRisk"})
+    void readsOnlyTheNamedOneOfManyMarkets(String path) throws IOException {
+        setMarkets(
+                500_000, IntStream.rangeClosed(1, 40).mapToObj(id -> "M" + id).toArray(String[]::new));
+
+        assertThat(sendCall("GET", path, "symbol=M37").findValuesAsString("symbol"))
+                .containsExactly("M37");
+        assertThat(singlyReadMarketIds).containsExactly(37);
+    }
+
     /** CCXT divides the notional by {@code leverage}, and reads {@code initialMargin} only without that field. */
     @ParameterizedTest
     @CsvSource({"4, 0, 20, 10, 20", "30, 0, 450, 225, ''", "-30, 0, 450, 225, ''", "4, 26, 450, 10, 20"})
@@ -198,11 +213,17 @@ class MarketChangeTest {
     }
 
     private void setMarkets(List<MarginTier> marginTiers, String... symbols) {
-        fixture.reads.handlersByTemplateId.put(MarketsQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
+        fixture.reads.handlersByTemplateId.put(MarketsQueryDecoder.TEMPLATE_ID, (query, offset, writer) -> {
             marketReads.release();
+            int marketId = Messages.wrapDecoder(new MarketsQueryDecoder(), query, offset)
+                    .marketId();
+            int[] indexes = marketId == 0 ? IntStream.range(0, symbols.length).toArray() : new int[] {marketId - 1};
+            if (marketId != 0) {
+                singlyReadMarketIds.add(marketId);
+            }
             MarketsReplyEncoder reply = writer.begin(new MarketsReplyEncoder());
-            MarketsReplyEncoder.MarketsEncoder markets = reply.marketsCount(symbols.length);
-            for (int index = 0; index < symbols.length; index++) {
+            MarketsReplyEncoder.MarketsEncoder markets = reply.marketsCount(indexes.length);
+            for (int index : indexes) {
                 markets.next()
                         .marketId(index + 1)
                         .mode(MarketMode.OPEN)
@@ -212,8 +233,8 @@ class MarketChangeTest {
                         .maxPriceTicks(1_000)
                         .maxPositionLots(1_000);
             }
-            MarketsReplyEncoder.TiersEncoder tiers = reply.tiersCount(symbols.length * marginTiers.size());
-            for (int index = 0; index < symbols.length; index++) {
+            MarketsReplyEncoder.TiersEncoder tiers = reply.tiersCount(indexes.length * marginTiers.size());
+            for (int index : indexes) {
                 for (MarginTier tier : marginTiers) {
                     tiers.next()
                             .marketId(index + 1)

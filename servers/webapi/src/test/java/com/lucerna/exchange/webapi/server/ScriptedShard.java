@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.server;
 
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -242,7 +243,7 @@ final class ScriptedShard implements LinkListener {
     private void handleLogin(Link link, LoginDecoder login) {
         long lastNumber = connectionNumbersBySlot.getOrDefault(login.slot(), 0L);
         boolean isStale = login.connectionNumber() <= lastNumber;
-        if (login.slot() != 0 && !isStale) {
+        if (login.slot() != 0 && login.keyId() != Limits.OBSERVER_KEY_ID && !isStale) {
             connectionNumbersBySlot.put(login.slot(), login.connectionNumber());
         }
         send(
