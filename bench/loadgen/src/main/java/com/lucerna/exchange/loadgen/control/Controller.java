@@ -55,6 +55,7 @@ public final class Controller implements AutoCloseable {
     private final ExchangeSetup setup;
     private final ClusterMonitor clusterMonitor;
     private final RegistryMonitor registryMonitor;
+    private final CpuTimeMonitor cpuTimes;
     private final FaultInjector faults;
     private final UpgradeEvents upgrades;
     private final @Nullable LiquidationMonitor liquidations;
@@ -77,6 +78,7 @@ public final class Controller implements AutoCloseable {
         setup = new ExchangeSetup(context, administrator, registry);
         clusterMonitor = new ClusterMonitor(context, testbed.cluster());
         registryMonitor = new RegistryMonitor(context, registry, clusterMonitor);
+        cpuTimes = new CpuTimeMonitor(testbed.cluster(), context.observations());
         faults = new FaultInjector(context, testbed.cluster(), testbed.network(), clusterMonitor);
         upgrades = new UpgradeEvents(context, testbed.cluster(), clusterMonitor, registryMonitor);
         liquidations = LiquidationMonitor.isNeeded(workload) ? new LiquidationMonitor(context) : null;
@@ -232,6 +234,7 @@ public final class Controller implements AutoCloseable {
 
     private void recordSample(double seconds) {
         context.clock().sleepUntil(seconds);
+        cpuTimes.recordSample(seconds);
         ExchangeStatistics statistics = administrator.readStatistics();
         ObservationLog observations = context.observations();
         observations.addValue(Metric.FILL_COUNT, seconds, (double) statistics.fillCount());

@@ -88,6 +88,12 @@ final class PhaseFigures {
         figures.put("full_feed_p99_ms", getPercentileMs(Timing.FULL_FEED, 99));
         figures.put("full_feed_gap_count", getCount(Count.FEED_GAPS));
         figures.put("conflated_updates_per_s", getCount(Count.CONFLATED_UPDATES) / durationSeconds);
+        figures.put("operators_cpu_us", computeCpuUsPerMessage(Metric.OPERATOR_CPU));
+        figures.put("busiest_operator_cpu_us", computeCpuUsPerMessage(Metric.BUSIEST_OPERATOR_CPU));
+        figures.put("gateways_cpu_us", computeCpuUsPerMessage(Metric.GATEWAY_CPU));
+        figures.put("archives_cpu_us", computeCpuUsPerMessage(Metric.ARCHIVE_CPU));
+        figures.put("registry_cpu_us", computeCpuUsPerMessage(Metric.REGISTRY_CPU));
+        figures.put("workers_cpu_us", computeCpuUsPerMessage(Metric.WORKER_CPU));
         figures.put("session_count", (long) results.listValues(Metric.SESSIONS).sum());
         figures.put("resting_order_count", (long)
                 results.getSample(Metric.RESTING_ORDER_COUNT, phases.getLast().getEndSeconds()));
@@ -121,6 +127,10 @@ final class PhaseFigures {
             case "resume_s" -> computeResumeSeconds();
             default -> throw new IllegalArgumentException("key=" + key + " is not a bound of a phase");
         };
+    }
+
+    private double computeCpuUsPerMessage(Metric metric) {
+        return listValues(metric).sum() / Math.max(1, getCount(Count.OFFERED) + getCount(Count.WEB_ACKNOWLEDGED));
     }
 
     private double computeWorstSecondP99Ms() {

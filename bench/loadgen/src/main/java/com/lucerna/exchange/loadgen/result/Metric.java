@@ -10,6 +10,15 @@ public enum Metric {
     STATE_BYTES,
     /** A sample of the exchange's cumulative number of liquidations. */
     LIQUIDATION_COUNT,
+
+    /** This and the next five: the CPU time in microseconds of such processes, from this instant until the next sample. */
+    OPERATOR_CPU,
+
+    BUSIEST_OPERATOR_CPU,
+    GATEWAY_CPU,
+    ARCHIVE_CPU,
+    REGISTRY_CPU,
+    WORKER_CPU,
     /** From the end of an epoch to its registration; the value is the epoch. */
     CHECKPOINT,
     /** From the end of an epoch until the last operator has written its snapshot. */

@@ -42,6 +42,8 @@ final class BenchTest {
         assertThat(report.get("unanswered_count").asInt()).isZero();
         assertThat(report.get("web_acked_per_s").asDouble()).isPositive();
         assertThat(report.get("fill_count").asInt()).isPositive();
+        assertThat(report.get("busiest_operator_cpu_us").asDouble())
+                .isStrictlyBetween(0.0, report.get("operators_cpu_us").asDouble());
         assertThat(report.get("whole_run").get("liquidated_accounts").asInt()).isPositive();
         assertThat(report.get("whole_run").get("orders_mass_cancelled").asInt()).isPositive();
     }
