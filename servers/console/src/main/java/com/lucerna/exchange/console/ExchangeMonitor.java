@@ -131,6 +131,7 @@ final class ExchangeMonitor implements AutoCloseable {
             ObjectNode server = section.withArrayProperty("servers")
                     .addObject()
                     .put("name", node.getName())
+                    .put("site", report.sites().get(node))
                     .put("generation", node.generation())
                     .put("state", report.describeState(node))
                     .put("lagMs", report.findLagMs(node).orElse(null));

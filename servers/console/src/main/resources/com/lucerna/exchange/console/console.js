@@ -85,11 +85,13 @@ function renderLoad(samples) {
 
 /** @param {any[]} servers @param {any[]} clusters @param {number} replyAgeMs */
 function renderServers(servers, clusters, replyAgeMs) {
+  const hasSites = servers.some((server) => server.site);
+  document.querySelectorAll("th.site").forEach((header) => header.toggleAttribute("hidden", !hasSites));
   /** @param {any} server @param {unknown[]} details */
-  const createRow = ({ name, state, ageMs }, details) => ({
+  const createRow = ({ name, site, state, ageMs }, details) => ({
     key: name,
     className: STATE_CLASSES[state],
-    cells: [name, state, ...details, formatAge(ageMs + replyAgeMs)],
+    cells: [name, state, ...details, formatAge(ageMs + replyAgeMs), ...(hasSites ? [site] : [])],
   });
   const createOperatorRow = (/** @type {any} */ server) => {
     const status = server.state === "LOADING" ? undefined : server.status;

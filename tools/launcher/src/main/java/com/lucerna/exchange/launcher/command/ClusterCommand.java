@@ -2,6 +2,7 @@ package com.lucerna.exchange.launcher.command;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -29,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
             ClusterCommand.Status.class,
             ClusterCommand.RestartGateways.class,
             ClusterCommand.AddArchive.class,
+            ClusterCommand.SetSites.class,
             ClusterCommand.WriteTargets.class,
             ClusterCommand.Down.class
         })
@@ -110,10 +112,35 @@ public final class ClusterCommand implements Subcommand {
         @Override
         public void run() {
             Deployment deployment = deploymentOption.loadDeployment();
+            SiteLayout.loadLayout(deployment).checkSurvivors("archives", List.of(host), 0);
             int archiveId = DeploymentBuilder.addArchive(deployment, host, publicKeys.createProvisioner());
             publicKeys.publishBundles(deployment);
             System.out.println(
                     "Created " + deployment.getArchiveFile(archiveId) + ". Gateways read it when they start.");
+        }
+    }
+
+    @Command(
+            name = "set-sites",
+            description =
+                    "Assign hosts to sites, also before they get a server. 'lucerna bundle' passes the result to separate hosts.")
+    static final class SetSites implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Mixin
+        private final SiteOption sites = new SiteOption();
+
+        @Override
+        public void run() {
+            Deployment deployment = deploymentOption.loadDeployment();
+            SiteLayout layout = sites.assignHosts(SiteLayout.loadLayout(deployment));
+            ServerHosts.fromDeployment(
+                            deployment,
+                            new LocalCluster(deployment, true).listGenerations().getLast())
+                    .checkSiteLoss(layout);
+            layout.saveLayout(deployment);
+            layout.hosts().forEach(entry -> System.out.println(entry.site() + " " + entry.host()));
         }
     }
 

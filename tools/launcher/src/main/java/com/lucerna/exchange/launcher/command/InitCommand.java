@@ -2,6 +2,7 @@ package com.lucerna.exchange.launcher.command;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,11 +48,14 @@ public final class InitCommand implements Subcommand, Runnable {
             arity = "0..1",
             paramLabel = "HOST",
             description =
-                    "One host for each archive of the history; none without a value. Default: the registry's host.")
+                    "One host for each archive of the history; none without a value. Default: the registry's host, and on separate hosts a second one in another site.")
     private @Nullable List<String> archiveHosts;
 
     @Mixin
     private final PublicKeysOption publicKeys = new PublicKeysOption();
+
+    @Mixin
+    private final SiteOption sites = new SiteOption();
 
     @Option(
             names = "--registry-mirror",
@@ -96,6 +101,18 @@ public final class InitCommand implements Subcommand, Runnable {
         return localCpuCount >= MIN_CPUS_PER_LOCAL_GATEWAY * localGatewayCount ? DEFAULT_SHARD_COUNT : 1;
     }
 
+    /** Operators keep their log until an archive has it, so the outage of a single archive would stop trading. */
+    private List<String> chooseArchiveHosts(SiteLayout layout, List<String> registryHosts) {
+        if (archiveHosts != null) {
+            return archiveHosts;
+        }
+        return layout.chooseHosts(
+                Stream.of(registryHosts, gatewayHosts, operatorHosts)
+                        .flatMap(List::stream)
+                        .toList(),
+                publicKeys.isPresent() || layout.listSites().size() > 1 ? 2 : 1);
+    }
+
     void createDeployment(Path directory) {
         var plan = new DeploymentPlan(
                 operatorHosts,
@@ -111,12 +128,15 @@ public final class InitCommand implements Subcommand, Runnable {
         if (publicKeys.isPresent() && (mirrorHost == null || mirrorHost.equals(registryHost))) {
             throw new UserInputException("--public-keys needs --registry-mirror, on another host than the registry");
         }
+        SiteLayout layout = sites.assignHosts(SiteLayout.NONE);
+        List<String> registryHosts =
+                Stream.of(registryHost, mirrorHost).filter(Objects::nonNull).toList();
+        var hosts =
+                new ServerHosts(operatorHosts, gatewayHosts, registryHosts, chooseArchiveHosts(layout, registryHosts));
+        hosts.checkSiteLoss(layout);
         Deployment deployment = DeploymentBuilder.createDeployment(
-                directory,
-                plan,
-                mirrorHost,
-                Objects.requireNonNullElse(archiveHosts, List.of(registryHost)),
-                publicKeys.createProvisioner());
+                directory, plan, mirrorHost, hosts.archives(), publicKeys.createProvisioner());
+        layout.saveLayout(deployment);
         System.out.println("Created exchange " + deployment.exchange().exchangeId() + " in " + deployment.directory());
         publicKeys.publishBundles(deployment);
     }

@@ -11,8 +11,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * A condition that needs attention.
  *
- * @param source withdrawals, a market or a server, and for an operator its cluster's role
- * @param isOnTradingPath whether the source is a market, a gateway or an operator of the active cluster
+ * @param source withdrawals, a market, a site or a server, and for an operator its cluster's role
+ * @param isOnTradingPath whether the source is a market, a site, a gateway or an operator of the active cluster
  */
 public record Alarm(String source, String message, boolean isOnTradingPath) {
     private static final long MAX_LAG_MS = 15_000;
@@ -20,6 +20,8 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
     /** Returns the alarms, those on the trading path first. */
     static List<Alarm> listAlarms(ClusterReport report, int activeGeneration, @Nullable MarketReport markets) {
         List<Alarm> alarms = new ArrayList<>();
+        report.listSilentSites()
+                .forEach(site -> alarms.add(new Alarm("site " + site, "None of its servers answers.", true)));
         for (Node node : report.nodes()) {
             boolean isOnTradingPath = node.kind() == Node.Kind.GATEWAY || node.generation() == activeGeneration;
             for (String message : listMessages(report, node, activeGeneration)) {

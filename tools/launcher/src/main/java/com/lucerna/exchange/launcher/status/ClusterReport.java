@@ -1,6 +1,7 @@
 package com.lucerna.exchange.launcher.status;
 
 import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
@@ -9,10 +10,15 @@ import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -22,20 +28,31 @@ import tools.jackson.databind.node.ObjectNode;
  * The status documents of every server of a deployment at one moment.
  *
  * @param clusters those that are not retired, in ascending order
+ * @param nodes grouped by site
  * @param statuses omits the servers that did not answer
+ * @param sites omits the servers whose hosts have no site
  */
-public record ClusterReport(List<ClusterConfig> clusters, List<Node> nodes, Map<Node, JsonNode> statuses) {
+public record ClusterReport(
+        List<ClusterConfig> clusters, List<Node> nodes, Map<Node, JsonNode> statuses, Map<Node, String> sites) {
     private static final List<String> SUMMARY_KEYS = List.of(
             "term", "epoch", "verifiedPosition", "archivedPosition", "generation", "sessionCount", "latestEpoch");
 
     public static ClusterReport collect(LocalCluster cluster, Duration timeout) {
-        List<Node> nodes = cluster.listNodes();
+        List<Node> nodes = new ArrayList<>(cluster.listNodes());
+        SiteLayout layout = SiteLayout.loadLayout(cluster.getDeployment());
+        Map<Node, String> sites = new HashMap<>();
+        for (Node node : nodes) {
+            layout.findSite(node.getStatusAddress(cluster.getDeployment()).getHostString())
+                    .ifPresent(site -> sites.put(node, site));
+        }
+        nodes.sort(Comparator.comparing(node -> sites.getOrDefault(node, "")));
         return new ClusterReport(
                 cluster.listGenerations().stream()
                         .map(cluster.getDeployment()::loadCluster)
                         .toList(),
                 nodes,
-                cluster.getStatusClient().readStatuses(nodes, timeout));
+                cluster.getStatusClient().readStatuses(nodes, timeout),
+                sites);
     }
 
     public Optional<Node> findLeader() {
@@ -121,6 +138,7 @@ public record ClusterReport(List<ClusterConfig> clusters, List<Node> nodes, Map<
         for (Node node : nodes) {
             servers.putObject(node.getName())
                     .put("kind", node.kind().name())
+                    .put("site", sites.get(node))
                     .put("state", describeState(node))
                     .put(
                             "pid",
@@ -130,8 +148,21 @@ public record ClusterReport(List<ClusterConfig> clusters, List<Node> nodes, Map<
         return report;
     }
 
+    /** Returns the sites of which no server answers. */
+    List<String> listSilentSites() {
+        return sites.values().stream()
+                .distinct()
+                .sorted()
+                .filter(site -> statuses.keySet().stream().noneMatch(node -> site.equals(sites.get(node))))
+                .toList();
+    }
+
     public void print(PrintStream output) {
+        Set<String> printedSites = new HashSet<>();
         for (Node node : nodes) {
+            if (sites.containsKey(node) && printedSites.add(sites.get(node))) {
+                output.println("Site " + sites.get(node) + ":");
+            }
             JsonNode status = statuses.getOrDefault(node, JsonNodeFactory.instance.objectNode());
             String summary = SUMMARY_KEYS.stream()
                     .filter(status::has)

@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.AdminRequestSender;
@@ -34,13 +35,13 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The administrator's steps of an upgrade. Each blocks until it is done, and throws {@link UserInputException} if refused. */
 public final class Upgrade {
@@ -99,6 +100,7 @@ public final class Upgrade {
                     "rulesVersion=" + rulesVersion + " is more than one step below the active rulesVersion="
                             + activeRulesVersion + "; go back one release at a time");
         }
+        SiteLayout.loadLayout(deployment).checkMajority("operators", hosts);
         return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, provisioner);
     }
 
@@ -128,10 +130,20 @@ public final class Upgrade {
 
     /** Creates a cluster on this machine, starts it, and returns its generation without waiting for it. */
     public int startStandby(int operatorCount, JavaLauncher launcher, int rulesVersion) {
-        int generation = createStandby(Collections.nCopies(operatorCount, DeploymentPlan.LOOPBACK), rulesVersion)
-                .generation();
+        int generation =
+                createStandby(listLocalHosts(operatorCount), rulesVersion).generation();
         cluster.startGeneration(generation, launcher);
         return generation;
+    }
+
+    /** Spreads the operators evenly over the sites on this machine, if there are any. */
+    private List<String> listLocalHosts(int operatorCount) {
+        SiteLayout layout = SiteLayout.loadLayout(deployment);
+        List<String> hosts = layout.chooseHosts(
+                layout.hosts().stream().map(SiteLayout.HostSite::host).toList(), operatorCount);
+        return IntStream.range(0, operatorCount)
+                .mapToObj(id -> hosts.isEmpty() ? DeploymentPlan.LOOPBACK : hosts.get(id % hosts.size()))
+                .toList();
     }
 
     public UpgradeStatus getStatus(int generation) {

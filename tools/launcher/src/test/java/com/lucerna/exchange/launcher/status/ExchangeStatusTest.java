@@ -53,7 +53,7 @@ class ExchangeStatusTest {
                         IntStream.range(0, 6).mapToObj(index -> Node.ofOperator(1 + index / 3, index % 3)),
                         Stream.of(Node.ofGateway(0)))
                 .toList();
-        return new ClusterReport(List.of(createCluster(1), createCluster(2)), nodes, statuses);
+        return new ClusterReport(List.of(createCluster(1), createCluster(2)), nodes, statuses, Map.of());
     }
 
     @Test
