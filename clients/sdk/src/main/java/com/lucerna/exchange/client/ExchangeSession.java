@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.client.connection.FrameCodecs;
 import com.lucerna.exchange.client.connection.GatewayConnector;
 import com.lucerna.exchange.client.request.PendingReads;
@@ -170,6 +171,17 @@ public final class ExchangeSession {
     /** Gives a stream's notifications to {@code consumer} too, and keeps the stream open for it. This starts no stream. */
     public Subscription addStreamListener(FeedKind feed, int marketId, StreamListener consumer) {
         return streams.consumers.addListener(feed, marketId, consumer);
+    }
+
+    /**
+     * Lets {@code onEvent} handle a run of one market's events in a loop of its own, which saves a dispatch for each. Takes the
+     * event after the last one if it has been received, and returns its offset in {@code buffer}, the argument of {@code
+     * onEvent}; see {@link StreamEvents#getFrameLength}. Returns -1 otherwise, and while a stream has a listener of its own.
+     */
+    public int takeNextEvent(DirectBuffer buffer) {
+        ExchangeSession source = streams.selectSession(FeedKind.MARKET);
+        Link link = source.getLink();
+        return link == null || streams.consumers.hasListeners() ? -1 : source.streams.subscriptions.takeNextEvent(link, buffer);
     }
 
     boolean isSubscribed(FeedKind feed, int marketId) {

@@ -68,6 +68,12 @@ public final class MessageValidator {
         }
     }
 
+    /** Returns whether a server's frame is a valid message without groups or variable fields. */
+    public static boolean isCompleteFixedFrame(DirectBuffer buffer, int offset, int length) {
+        return length >= Messages.HEADER_BYTES
+                && MessageLayout.isCompleteFixedMessage(buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN), length);
+    }
+
     static int skipRequest(MessageRole role, int maxVersion, DirectBuffer buffer, int offset, int length) {
         if (length < Messages.HEADER_BYTES) {
             return BAD_LENGTH;
@@ -91,8 +97,7 @@ public final class MessageValidator {
         }
         // Results and events, which are nearly all frames, need only this comparison.
         return !isExact
-                        && MessageLayout.isCompleteFixedMessage(
-                                buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN), endOffset - offset)
+                        && isCompleteFixedFrame(buffer, offset, endOffset - offset)
                 ? endOffset
                 : skipFields(buffer, offset, endOffset);
     }

@@ -43,6 +43,19 @@ public interface Link {
 
     boolean isOpen();
 
+    /**
+     * During {@link LinkListener#onFrame}, returns the offset in the same buffer of the next frame, if it has been received
+     * and may be delivered. Its length precedes it. Returns -1 otherwise.
+     */
+    default int peekFrameOffset() {
+        return -1;
+    }
+
+    /** Consumes the frame that {@link #peekFrameOffset} has just found, so that the listener is not called for it. */
+    default void skipFrame(int length) {
+        throw new IllegalStateException("peekFrameOffset found no frame");
+    }
+
     /** Returns the identity in the peer's certificate. Valid from {@code onOpen}. */
     PeerIdentity getPeer();
 

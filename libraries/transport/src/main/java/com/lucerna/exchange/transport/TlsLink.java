@@ -64,6 +64,9 @@ final class TlsLink extends Selectable implements Link {
     private @Nullable Object attachment;
     private @Nullable TlsLink successor;
     private @Nullable ByteQueue undeliveredInput;
+    /** The queue of the frame that the listener is handling. */
+    private @Nullable ByteQueue deliveredInput;
+
     private @Nullable ByteQueue output;
     private boolean isReadEnabled = true;
     private boolean isReadPending;
@@ -462,14 +465,33 @@ final class TlsLink extends Selectable implements Link {
                 return;
             }
             input.consume(FRAME_HEADER_BYTES + length);
+            deliveredInput = input;
             try {
                 listener.onFrame(this, buffer, offset + FRAME_HEADER_BYTES, length);
             } catch (RuntimeException | Error failure) {
                 // No epoll event announces the frames that remain in the input.
                 scheduleRead();
                 throw failure;
+            } finally {
+                deliveredInput = null;
             }
         }
+    }
+
+    @Override
+    public int peekFrameOffset() {
+        ByteQueue input = deliveredInput;
+        if (input == null || input.getSize() < FRAME_HEADER_BYTES || !isReadEnabled || state != State.OPEN) {
+            return -1;
+        }
+        int length = input.getBuffer().getInt(input.getReadOffset(), ByteOrder.LITTLE_ENDIAN);
+        boolean isComplete = length >= 0 && length <= Math.min(maxFrameBytes, input.getSize() - FRAME_HEADER_BYTES);
+        return isComplete ? input.getReadOffset() + FRAME_HEADER_BYTES : -1;
+    }
+
+    @Override
+    public void skipFrame(int length) {
+        requireNonNull(deliveredInput).consume(FRAME_HEADER_BYTES + length);
     }
 
     private void writeOutput() {

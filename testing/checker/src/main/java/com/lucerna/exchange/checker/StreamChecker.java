@@ -44,10 +44,11 @@ public final class StreamChecker {
             firstSequence = sequence;
         }
         int lastWordOffset = offset + length - Long.BYTES;
+        long eventHash = 0;
         for (int wordOffset = offset; wordOffset < lastWordOffset; wordOffset += Long.BYTES) {
-            hashWord(buffer.getLong(wordOffset, ByteOrder.LITTLE_ENDIAN));
+            eventHash = hashWord(eventHash, buffer.getLong(wordOffset, ByteOrder.LITTLE_ENDIAN));
         }
-        hashWord(buffer.getLong(lastWordOffset, ByteOrder.LITTLE_ENDIAN));
+        hash = hashWord(hash, hashWord(eventHash, buffer.getLong(lastWordOffset, ByteOrder.LITTLE_ENDIAN)));
         nextSequence = sequence + 1;
         if ((sequence & segmentMask) == 0) {
             endSegment();
@@ -65,8 +66,8 @@ public final class StreamChecker {
         return nextSequence - 1;
     }
 
-    private void hashWord(long word) {
-        hash = Long.rotateLeft((hash ^ word) * HASH_MULTIPLIER, 29);
+    private static long hashWord(long hash, long word) {
+        return Long.rotateLeft((hash ^ word) * HASH_MULTIPLIER, 29);
     }
 
     private void endSegment() {

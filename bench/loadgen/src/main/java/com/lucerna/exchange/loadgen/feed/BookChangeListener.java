@@ -2,8 +2,6 @@ package com.lucerna.exchange.loadgen.feed;
 
 /** Receives the events of a full feed that change a book. */
 interface BookChangeListener {
-    BookChangeListener NONE = new BookChangeListener() {};
-
     /** An order joins the back of a price level. */
     default void onQueued(int marketIndex, long sequence, long orderId, long priceTicks, long remainingLots) {}
 

@@ -24,16 +24,13 @@ public final class FeedLatencyProbe {
         }
     }
 
-    /** Returns when the order was acknowledged, or {@link #UNKNOWN}. */
+    /** Returns when a sampled order was acknowledged, or {@link #UNKNOWN}. */
     long findAcknowledgmentNs(long orderId) {
-        if (!isSampled(orderId)) {
-            return UNKNOWN;
-        }
         int index = getSlotIndex(orderId);
         return slots.getAcquire(index) == orderId ? slots.getAcquire(index + 1) : UNKNOWN;
     }
 
-    private static boolean isSampled(long orderId) {
+    static boolean isSampled(long orderId) {
         return (orderId & ((1 << SAMPLE_SHIFT) - 1)) == 0;
     }
 

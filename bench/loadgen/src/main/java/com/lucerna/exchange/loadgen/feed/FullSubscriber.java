@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.feed;
 
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.checker.StreamChecker;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
@@ -25,14 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes every event of some markets on one session: checks and hashes each stream, and times a sample of events. */
 public final class FullSubscriber implements Subscriber {
-    private static final int SEQUENCE_OFFSET = Messages.HEADER_BYTES + BookEventDecoder.sequenceEncodingOffset();
-    private static final int MARKET_ID_OFFSET = Messages.HEADER_BYTES + BookEventDecoder.marketIdEncodingOffset();
-
     private final ClientThread thread;
     private final RunContext context;
     private final ClientSession session;
     private final FeedLatencyProbe latencyProbe;
-    private final BookChangeListener bookListener;
+    private final @Nullable BookChangeListener bookListener;
     private final @Nullable StreamChecker[] streams;
     private final long[] newestOrderIds;
     private final BookEventDecoder bookEvent = new BookEventDecoder();
@@ -42,14 +40,14 @@ public final class FullSubscriber implements Subscriber {
     private long timedFromNs;
 
     public FullSubscriber(ClientThread thread, ClientSession session, FeedLatencyProbe latencyProbe) {
-        this(thread, session, latencyProbe, BookChangeListener.NONE);
+        this(thread, session, latencyProbe, null);
     }
 
     FullSubscriber(
             ClientThread thread,
             ClientSession session,
             FeedLatencyProbe latencyProbe,
-            BookChangeListener bookListener) {
+            @Nullable BookChangeListener bookListener) {
         this.thread = thread;
         this.context = thread.getContext();
         this.session = session;
@@ -107,20 +105,21 @@ public final class FullSubscriber implements Subscriber {
 
     private void handleBookEvent(int marketIndex, long sequence) {
         long orderId = bookEvent.orderId();
-        if (bookEvent.action() != BookAction.ADD) {
+        boolean isAdd = bookEvent.actionRaw() == BookAction.ADD.value();
+        if (bookListener != null && isAdd) {
+            bookListener.onQueued(marketIndex, sequence, orderId, bookEvent.priceTicks(), bookEvent.remainingLots());
+        } else if (bookListener != null) {
             bookListener.onReduced(marketIndex, sequence, orderId, bookEvent.remainingLots());
-            return;
         }
-        bookListener.onQueued(marketIndex, sequence, orderId, bookEvent.priceTicks(), bookEvent.remainingLots());
         // Order ids increase, so any other ADD is an amend.
-        if (orderId > newestOrderIds[marketIndex]) {
-            newestOrderIds[marketIndex] = orderId;
+        if (FeedLatencyProbe.isSampled(orderId) && isAdd && orderId > newestOrderIds[marketIndex]) {
             long acknowledgmentNs = latencyProbe.findAcknowledgmentNs(orderId);
             if (acknowledgmentNs >= timedFromNs) {
                 long latencyNs = context.clock().getRunNs() - acknowledgmentNs;
                 thread.getRecorder().recordTiming(thread.getPhaseIndex(), Timing.FULL_FEED, latencyNs, 1);
             }
         }
+        newestOrderIds[marketIndex] = Math.max(newestOrderIds[marketIndex], orderId);
     }
 
     private final class Listener implements SessionListener {
@@ -132,15 +131,24 @@ public final class FullSubscriber implements Subscriber {
 
         @Override
         public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
-            int marketId = Short.toUnsignedInt(buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN));
-            int marketIndex = context.plan().findMarketIndex(marketId);
-            long sequence = buffer.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
-            Objects.requireNonNull(streams[marketIndex]).checkEvent(sequence, buffer, offset, length);
-            thread.getRecorder().addCount(thread.getPhaseIndex(), Count.FULL_FEED_EVENTS, 1);
+            int marketIndex = context.plan().findMarketIndex(StreamEvents.getMarketId(buffer, offset));
+            StreamChecker stream = Objects.requireNonNull(streams[marketIndex]);
+            int eventCount = 0;
+            for (int eventOffset = offset; eventOffset >= 0; eventOffset = session.takeNextEvent(buffer)) {
+                int eventLength = eventCount++ == 0 ? length : StreamEvents.getFrameLength(buffer, eventOffset);
+                long sequence = StreamEvents.getSequence(buffer, eventOffset);
+                stream.checkEvent(sequence, buffer, eventOffset, eventLength);
+                applyEvent(marketIndex, sequence, buffer, eventOffset);
+            }
+            thread.getRecorder().addCount(thread.getPhaseIndex(), Count.FULL_FEED_EVENTS, eventCount);
+        }
+
+        private void applyEvent(int marketIndex, long sequence, DirectBuffer buffer, int offset) {
+            int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == BookEventDecoder.TEMPLATE_ID) {
                 Messages.wrapDecoder(bookEvent, buffer, offset);
                 handleBookEvent(marketIndex, sequence);
-            } else if (templateId == TradeEventDecoder.TEMPLATE_ID
+            } else if (bookListener != null && templateId == TradeEventDecoder.TEMPLATE_ID
                     && Messages.wrapDecoder(tradeEvent, buffer, offset).kind() != FillKind.DELEVERAGE) {
                 bookListener.onReduced(
                         marketIndex, sequence, tradeEvent.makerOrderId(), tradeEvent.makerRemainingLots());
@@ -152,7 +160,9 @@ public final class FullSubscriber implements Subscriber {
             if (isMarked) {
                 endStream(context.plan().findMarketIndex(marketId));
                 thread.getRecorder().addCount(thread.getPhaseIndex(), Count.FEED_GAPS, 1);
-                bookListener.onGap(context.plan().findMarketIndex(marketId));
+                if (bookListener != null) {
+bookListener.onGap(context.plan().findMarketIndex(marketId));
+}
             }
         }
     }

@@ -81,6 +81,11 @@ public final class ClientSession {
         throttle = new ReadThrottle(thread, session, bytesPerSecond, durationSeconds);
     }
 
+    /** As {@link ExchangeSession#takeNextEvent}. A throttle must see each event. */
+    public int takeNextEvent(DirectBuffer buffer) {
+        return throttle == null ? session.takeNextEvent(buffer) : -1;
+    }
+
     /** Goes online, and returns a future that completes at the login. */
     public CompletableFuture<Boolean> connect() {
         if (login.isDone()) {

@@ -63,6 +63,10 @@ public final class StreamConsumers implements StreamListener {
         unsubscriber.accept(feed, marketId);
     }
 
+    public boolean hasListeners() {
+        return !listenersByKey.isEmpty();
+    }
+
     private List<StreamListener> getListeners(FeedKind feed, int marketId) {
         return listenersByKey.getOrDefault(Subscriptions.computeKey(feed, marketId), List.of());
     }
@@ -88,7 +92,7 @@ public final class StreamConsumers implements StreamListener {
 
     @Override
     public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
-        if (!listenersByKey.isEmpty()) {
+        if (hasListeners()) {
             for (StreamListener listener : getListeners(feed, StreamEvents.getMarketId(buffer, offset))) {
                 listener.onEvent(feed, templateId, buffer, offset, length);
             }

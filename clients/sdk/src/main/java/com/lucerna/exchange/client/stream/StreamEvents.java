@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client.stream;
 
+import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
@@ -23,6 +24,19 @@ public final class StreamEvents {
 
     public static int getMarketId(DirectBuffer buffer, int offset) {
         return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
+    }
+
+    /** Returns the length of an event that {@code ExchangeSession.takeNextEvent} has returned. */
+    public static int getFrameLength(DirectBuffer buffer, int offset) {
+        return buffer.getInt(offset - Integer.BYTES, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    static boolean isCompleteMarketEvent(DirectBuffer buffer, int offset, int length) {
+        if (!MessageValidator.isCompleteFixedFrame(buffer, offset, length)) {
+            return false;
+        }
+        int templateId = Messages.getTemplateId(buffer, offset);
+        return templateId >= BookEventDecoder.TEMPLATE_ID && templateId < OrderEventDecoder.TEMPLATE_ID;
     }
 
     /** Returns the first field of a {@code SubscriptionReply} or a {@code StreamHeartbeat}. */

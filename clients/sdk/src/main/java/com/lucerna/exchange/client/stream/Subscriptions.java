@@ -65,8 +65,8 @@ public final class Subscriptions {
     private final Int2ObjectHashMap<StreamState> subscriptions = new Int2ObjectHashMap<>();
     private final FrameCodecs codecs;
     private final StreamListener listener;
-    /** The market stream of the latest event. Gateways send a market's events in blocks, so most events share it. */
-    private @Nullable StreamState lastMarket;
+    /** The market stream whose event the listener is handling, unless the listener has changed a subscription. */
+    private @Nullable StreamState currentMarket;
 
     private long subscribeCount;
 
@@ -101,14 +101,13 @@ public final class Subscriptions {
                 previous == null || previous.start.isDone() ? new CompletableFuture<>() : previous.start;
         var subscription = new StreamState(feed, marketId, fromSequence, levelCount, intervalMs, start);
         subscriptions.put(computeKey(feed, marketId), subscription);
-        lastMarket = null;
         if (link != null) {
             sendSubscribe(link, subscription);
         }
     }
 
     public void removeSubscription(FeedKind feed, int marketId, @Nullable Link link) {
-        lastMarket = null;
+        currentMarket = null;
         StreamState removed = subscriptions.remove(computeKey(feed, marketId));
         if (removed == null) {
             return;
@@ -165,13 +164,13 @@ public final class Subscriptions {
 
     public void resendAll(Link link) {
         subscribeCount = 0;
-        lastMarket = null;
         for (StreamState subscription : subscriptions.values()) {
             sendSubscribe(link, subscription);
         }
     }
 
     private void sendSubscribe(Link link, StreamState subscription) {
+        currentMarket = null;
         subscription.isAwaitingReply = true;
         subscription.subscribeNumber = ++subscribeCount;
         codecs.sendMessage(
@@ -192,7 +191,6 @@ public final class Subscriptions {
     }
 
     public void handleReply(SubscriptionReplyDecoder reply) {
-        lastMarket = null;
         FeedKind feed = reply.feed();
         int marketId = reply.marketId();
         StreamState subscription = findStream(feed, marketId, reply.subscribeNumber());
@@ -241,20 +239,25 @@ public final class Subscriptions {
         listener.onStreamHeartbeat(feed, subscription.marketId);
     }
 
-    public void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
-        StreamState market = lastMarket;
-        if (market != null
-                && templateId < FIRST_ACCOUNT_TEMPLATE_ID
-                && StreamEvents.getMarketId(buffer, offset) == market.marketId
-                && StreamEvents.getSequence(buffer, offset) == market.nextSequence) {
-            market.lastSequence = market.nextSequence++;
-            listener.onEvent(FeedKind.MARKET, templateId, buffer, offset, length);
-        } else {
-            handleFirstOfBlock(templateId, buffer, offset, length);
+    /** See {@code ExchangeSession.takeNextEvent}. */
+    public int takeNextEvent(Link link, DirectBuffer buffer) {
+        StreamState market = currentMarket;
+        int offset = link.peekFrameOffset();
+        if (market == null || offset < 0) {
+            return -1;
         }
+        int length = StreamEvents.getFrameLength(buffer, offset);
+        if (!StreamEvents.isCompleteMarketEvent(buffer, offset, length)
+                || StreamEvents.getMarketId(buffer, offset) != market.marketId
+                || StreamEvents.getSequence(buffer, offset) != market.nextSequence) {
+            return -1;
+        }
+        link.skipFrame(length);
+        market.lastSequence = market.nextSequence++;
+        return offset;
     }
 
-    private void handleFirstOfBlock(int templateId, DirectBuffer buffer, int offset, int length) {
+    public void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
         StreamState subscription = findSubscription(templateId, buffer, offset);
         if (subscription == null || subscription.isAwaitingReply) {
             return;
@@ -270,7 +273,6 @@ public final class Subscriptions {
                 return;
             }
             subscription.lastSequence = sequence;
-            lastMarket = subscription.feed == FeedKind.MARKET && sequence == expectedSequence ? subscription : null;
         } else if (subscription.feed == FeedKind.DEPTH) {
             long sequence = StreamEvents.getSequence(buffer, offset);
             if (sequence < subscription.lastSequence
@@ -281,7 +283,12 @@ public final class Subscriptions {
             subscription.lastDepthLength = length;
             subscription.lastSequence = sequence;
         }
-        listener.onEvent(subscription.feed, templateId, buffer, offset, length);
+        currentMarket = subscription.feed == FeedKind.MARKET ? subscription : null;
+        try {
+            listener.onEvent(subscription.feed, templateId, buffer, offset, length);
+        } finally {
+            currentMarket = null;
+        }
     }
 
     private @Nullable StreamState findSubscription(int templateId, DirectBuffer buffer, int offset) {
