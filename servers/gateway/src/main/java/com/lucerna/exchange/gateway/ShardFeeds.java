@@ -1,5 +1,6 @@
 package com.lucerna.exchange.gateway;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
@@ -21,6 +22,12 @@ final class ShardFeeds {
      */
     private static final long MIN_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(800);
 
+    /** At a high rate, a feed waits longer for CPU time than for this interval, and larger writes save CPU time. */
+    private static final long HIGH_RATE_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(4_000);
+
+    private static final int HIGH_RATE_EVENTS_PER_MS = 300;
+    private static final long RATE_SAMPLE_INTERVAL_NS = MICROSECONDS.toNanos(250_000);
+
     /** Well below the queue at which a relay closes a link. */
     private static final long MAX_SINK_QUEUE_BYTES = 8 << 20;
 
@@ -31,6 +38,9 @@ final class ShardFeeds {
     private final @Nullable Feeds relayedFeeds;
     private final FeedRelay relay;
     private long nextPublishNs;
+    private long publishIntervalNs = MIN_PUBLISH_INTERVAL_NS;
+    private long sampleStartNs;
+    private long sampleEventCount;
 
     ShardFeeds(
             Gateway gateway,
@@ -46,8 +56,9 @@ final class ShardFeeds {
                 context.clock(),
                 context.gate());
         nextPublishNs = context.clock().nanoTime();
+        sampleStartNs = nextPublishNs;
         long maxSinkQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_SINK_QUEUE_BYTES);
-        var options = new Feeds.Options(isFeedShard ? FEED_SHARD_LINK_COUNT : 1, maxSinkQueueBytes);
+        var options = new Feeds.Options(isFeedShard ? FEED_SHARD_LINK_COUNT : 1, maxSinkQueueBytes, gateway.getSettings().maxTotalClientQueueBytes() / gateway.getRoles().getShardCount());
         var dispatcher = new ReplyDispatcher(listener);
         operatorFeeds =
                 new Feeds(context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher, options);
@@ -82,9 +93,16 @@ final class ShardFeeds {
         if (nowNs - nextPublishNs < 0) {
             return;
         }
-        boolean hasRelayedEvents = relayedFeeds != null && relayedFeeds.publishBlocks();
-        if (operatorFeeds.publishBlocks() || hasRelayedEvents) {
-            nextPublishNs = nowNs + MIN_PUBLISH_INTERVAL_NS;
+        int eventCount = operatorFeeds.publishBlocks() + (relayedFeeds == null ? 0 : relayedFeeds.publishBlocks());
+        if (eventCount > 0) {
+            sampleEventCount += eventCount;
+            if (nowNs - sampleStartNs >= RATE_SAMPLE_INTERVAL_NS) {
+                long eventsPerMs = sampleEventCount / NANOSECONDS.toMillis(nowNs - sampleStartNs);
+                publishIntervalNs = eventsPerMs < HIGH_RATE_EVENTS_PER_MS ? MIN_PUBLISH_INTERVAL_NS : HIGH_RATE_PUBLISH_INTERVAL_NS;
+                sampleStartNs = nowNs;
+                sampleEventCount = 0;
+            }
+            nextPublishNs = nowNs + publishIntervalNs;
             relay.flushRecords();
         }
     }

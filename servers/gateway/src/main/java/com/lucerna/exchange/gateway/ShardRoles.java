@@ -34,6 +34,10 @@ public final class ShardRoles {
         return shardIndex >= tradingShardCount;
     }
 
+    int getShardCount() {
+        return shardCount;
+    }
+
     boolean acceptsConnections(int shardIndex) {
         return isFeedShard(shardIndex) || tradingShardCount == shardCount;
     }

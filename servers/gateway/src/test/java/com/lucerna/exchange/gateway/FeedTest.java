@@ -165,15 +165,12 @@ class FeedTest {
         assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isOne();
     }
 
-    @ParameterizedTest(name = "pageEventCount={0}")
-    @ValueSource(ints = {0, 100})
-    void deliversABurstThatExceedsTheQueueOfALiveSubscriber(int pageEventCount) {
-        fixture.operators.forEach(operator -> operator.feedPort.pageEventCount = pageEventCount);
+    @Test
+    void deliversABurstThatExceedsTheQueueOfALiveSubscriberWithoutAReplay() {
         TestClient client = subscribe(0);
         client.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() - 100L;
         publishThrough(1_000);
         assertThat(client.takeReceived()).containsExactly("MARKET ACTIVE 1");
-        assertThat(fixture.getFeedOperator().feedPort.replayCount).isZero();
 
         client.link.unreadBytes = 0;
         fixture.advance(50);
@@ -182,7 +179,7 @@ class FeedTest {
                 .isEqualTo(IntStream.rangeClosed(1, 1_001)
                         .mapToObj(sequence -> "event " + sequence)
                         .toList());
-        assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isOne();
+        assertThat(fixture.getFeedOperator().feedPort.replayCount).isZero();
     }
 
     @Test

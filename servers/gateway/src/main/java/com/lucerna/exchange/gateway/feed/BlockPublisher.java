@@ -8,6 +8,7 @@ final class BlockPublisher {
 
     private final ArrayDeque<EventBlock> pool = new ArrayDeque<>();
     private final ArrayDeque<ResumableStream> pendingStreams = new ArrayDeque<>();
+    private int eventCount;
 
     /** Returns an empty block, which {@code stream} will be asked to publish. */
     EventBlock acquireBlock(ResumableStream stream) {
@@ -16,18 +17,20 @@ final class BlockPublisher {
     }
 
     void releaseBlock(EventBlock block) {
+        eventCount += block.getEventCount();
         if (pool.size() < MAX_POOLED_BLOCK_COUNT) {
             block.clear();
             pool.add(block);
         }
     }
 
-    /** Returns whether any stream had events. */
-    boolean publishBlocks() {
-        boolean hasBlocks = !pendingStreams.isEmpty();
+    /** Returns the number of events that were published since the last call. */
+    int publishBlocks() {
         while (!pendingStreams.isEmpty()) {
             pendingStreams.removeFirst().publishBlocks();
         }
-        return hasBlocks;
+        int publishedCount = eventCount;
+        eventCount = 0;
+        return publishedCount;
     }
 }

@@ -20,6 +20,12 @@ public final class EventBlock {
         eventCount++;
     }
 
+    void appendBlock(EventBlock other) {
+        frames.putBytes(length, other.frames, 0, other.length);
+        length += other.length;
+        eventCount += other.eventCount;
+    }
+
     void clear() {
         length = 0;
         eventCount = 0;

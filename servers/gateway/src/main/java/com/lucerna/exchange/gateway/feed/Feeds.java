@@ -45,8 +45,9 @@ public final class Feeds {
      *
      * @param liveLinkCount the number of links for live events
      * @param maxSinkQueueBytes the unread output above which a sink gets no events, and falls behind
+     * @param maxBacklogBytes the memory for the events that such sinks lack
      */
-    public record Options(int liveLinkCount, long maxSinkQueueBytes) {}
+    public record Options(int liveLinkCount, long maxSinkQueueBytes, long maxBacklogBytes) {}
 
     /** {@code links} has the order of {@link #channels}. */
     private record SourceLinks(FeedSource source, List<OperatorLink> links) {}
@@ -62,7 +63,7 @@ public final class Feeds {
     private final Long2ObjectHashMap<ResumableStream> streams = new Long2ObjectHashMap<>();
     private final ArrayDeque<Runnable> sequenceQueryRetries = new ArrayDeque<>();
     private final BlockPublisher publisher = new BlockPublisher();
-    private final PageScheduler pages;
+    private final ReplayScheduler replays;
     private final DepthFeed depth;
     private final StallTimer stallTimer;
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
@@ -84,7 +85,7 @@ public final class Feeds {
             RandomGenerator random,
             QueryListener queryListener,
             Options options) {
-        pages = new PageScheduler(options.maxSinkQueueBytes(), random);
+        replays = new ReplayScheduler(options.maxSinkQueueBytes(), options.maxBacklogBytes(), random);
         liveChannels =
                 Stream.generate(FeedChannel::new).limit(options.liveLinkCount()).toList();
         channels.addAll(liveChannels);
@@ -110,7 +111,7 @@ public final class Feeds {
                     liveChannels.get(Math.floorMod(key, liveChannels.size())),
                     bulkChannel,
                     publisher,
-                    pages,
+                    replays,
                     () -> streams.remove(streamId));
             streams.put(streamId, stream);
         }
@@ -145,7 +146,7 @@ public final class Feeds {
     }
 
     public void flush() {
-        pages.requestDuePages();
+        replays.continueReplays();
         channels.forEach(FeedChannel::flush);
     }
 
@@ -167,8 +168,8 @@ public final class Feeds {
         return depth.sendDueSnapshots(nowNs, isIdle);
     }
 
-    /** Passes the collected events to their subscribers, and returns whether there were any. */
-    public boolean publishBlocks() {
+    /** Passes the collected events to their subscribers, and returns the number published since the last call. */
+    public int publishBlocks() {
         return publisher.publishBlocks();
     }
 
@@ -182,7 +183,7 @@ public final class Feeds {
         channels.forEach(channel -> channel.pollTimers(nowNs));
         stallTimer.addSample(isWorking(nowNs), getSourcePosition(), nowNs);
         depth.sendDueQueries(nowNs);
-        pages.scheduleRetry();
+        replays.scheduleRetry();
         while (!sequenceQueryRetries.isEmpty()) {
             sequenceQueryRetries.removeFirst().run();
         }
@@ -239,7 +240,7 @@ public final class Feeds {
     private void onRecords(OperatorLink link, FeedChannel channel, StreamRecordsDecoder records) {
         if (!cluster.isTermCurrent(records.generation(), records.term())) {
             // Without the position that ends a page, a later one would claim the events after that page.
-            if (records.recordsLength() > 0 || (channel.equals(bulkChannel) && pages.hasStartedPage())) {
+            if (records.recordsLength() > 0 || (channel.equals(bulkChannel) && replays.hasStartedPage())) {
                 link.disconnect("its records are of the superseded term=" + records.term());
             }
             return;
@@ -272,7 +273,7 @@ public final class Feeds {
         channel.advancePosition(channel.isConnectedToRelay() ? 0 : position);
         ResumableStream fills = streams.get(getStreamId(StreamKind.FILLS.value(), 0));
         if (channel.equals(bulkChannel)) {
-            pages.onPosition(channel, position);
+            replays.onPosition(channel, position);
         } else if (fills != null) {
             fills.onPosition(channel, position);
         }

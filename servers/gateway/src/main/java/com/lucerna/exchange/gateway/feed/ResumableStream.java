@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stream of one market, of one account or of all fills, and its subscribers on this shard. Each subscriber has a
  * cursor, and gets a block of events only if the block's range contains that cursor and its sink has room. One whose cursor
- * is below that of the live events requests pages over a second channel, so it never delays the others.
+ * is below that of the live events reads the {@link EventBacklog}, or else pages over a second channel, so it never delays
+ * the others.
  *
  * <p>A cursor is a sequence number. For fills it is an input position, and a block is delivered whole, so at least once.
  */
 final class ResumableStream {
     private static final long UNKNOWN = 0;
-    private static final int MAX_BLOCK_BYTES = 16 << 10;
+    private static final int MAX_BLOCK_BYTES = 64 << 10;
 
     /** The events that one channel delivers, collected into blocks. */
     private final class Upstream {
@@ -59,8 +60,15 @@ final class ResumableStream {
         void publishRange(long endCursor) {
             long startCursor = cursor;
             cursor = Math.max(cursor, endCursor);
+            long minCursor = Long.MAX_VALUE;
             for (int index = 0; index < subscribers.getSize(); index++) {
-                subscribers.get(index).offerRange(block, startCursor, endCursor);
+                Subscriber subscriber = subscribers.get(index);
+                subscriber.offerRange(block, startCursor, endCursor);
+                minCursor = Math.min(minCursor, subscriber.cursor);
+            }
+            backlog.removeRangesBefore(minCursor);
+            if (equals(live) && Math.max(minCursor, liveCursor) < endCursor) {
+                backlog.appendRange(block, startCursor, endCursor);
             }
             discardBlock();
             if (equals(live)) {
@@ -86,7 +94,7 @@ final class ResumableStream {
     }
 
     final class Subscriber extends Subscription {
-        /** Whether the {@link PageScheduler} holds it, in a queue or as the reader of a page. */
+        /** Whether the {@link ReplayScheduler} holds it, in a queue or as the reader of a page. */
         boolean isScheduled;
 
         private long cursor;
@@ -99,6 +107,15 @@ final class ResumableStream {
 
         boolean isBehind() {
             return cursor < liveCursor && isActive();
+        }
+
+        /** Sends the next range, and returns false if the backlog does not hold it. The sink must have room. */
+        boolean tryReadBacklog() {
+            EventBacklog.Range range = backlog.findRange(cursor);
+            if (range != null) {
+                offerRange(range.events.getEventCount() == 0 ? null : range.events, range.startCursor, range.endCursor);
+            }
+            return range != null;
         }
 
         ResumableStream getStream() {
@@ -118,7 +135,7 @@ final class ResumableStream {
         }
 
         private void offerRange(@Nullable EventBlock events, long startCursor, long endCursor) {
-            if (cursor < startCursor || cursor >= endCursor || !pages.hasRoom(sink)) {
+            if (cursor < startCursor || cursor >= endCursor || !replays.hasRoom(sink)) {
                 return;
             }
             announceStart();
@@ -135,7 +152,7 @@ final class ResumableStream {
         private void followLiveCursor() {
             cursor = cursor == UNKNOWN ? liveCursor : cursor;
             if (cursor < liveCursor) {
-                pages.addSubscriber(this);
+                replays.addSubscriber(this);
             } else {
                 announceStart();
             }
@@ -160,7 +177,7 @@ final class ResumableStream {
         @Override
         void remove() {
             subscribers.remove(this);
-            pages.removeSubscriber(this);
+            replays.removeSubscriber(this);
             if (subscribers.getSize() == 0 && page.isStarted) {
                 endPage();
             }
@@ -175,8 +192,9 @@ final class ResumableStream {
     private final Upstream live;
     private final Upstream page;
     private final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
+    private final EventBacklog backlog;
     private final BlockPublisher publisher;
-    private final PageScheduler pages;
+    private final ReplayScheduler replays;
 
     /** The cursor after the last live event. It never falls, although a new source may lag behind the previous one. */
     private long liveCursor;
@@ -197,13 +215,14 @@ final class ResumableStream {
             FeedChannel liveChannel,
             FeedChannel pageChannel,
             BlockPublisher publisher,
-            PageScheduler pages,
+            ReplayScheduler replays,
             Runnable onUnused) {
         this.kind = kind;
         this.key = key;
         this.publisher = publisher;
-        this.pages = pages;
+        this.replays = replays;
         this.onUnused = onUnused;
+        backlog = new EventBacklog(replays.backlogBudget);
         isFills = kind == StreamKind.FILLS;
         live = new Upstream(liveChannel);
         page = new Upstream(pageChannel);
@@ -277,7 +296,7 @@ final class ResumableStream {
     /** A refused page is the only cause of a gap. The source may still hold the events of a later cursor. */
     private void startPage(boolean hasGap) {
         page.isStarted = true;
-        pages.recordPageStart(this);
+        replays.recordPageStart(this);
         for (int index = 0; hasGap && index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
             if (subscriber.cursor != UNKNOWN && subscriber.cursor <= pageStartCursor) {
@@ -296,7 +315,7 @@ final class ResumableStream {
             pageReader = null;
             page.isStartPending = false;
             page.unsubscribe();
-            pages.completePage(reader, /* hasProgress= */ reader.cursor > pageStartCursor);
+            replays.completePage(reader, /* hasProgress= */ reader.cursor > pageStartCursor);
             closeIfUnused();
         }
     }
@@ -352,6 +371,7 @@ final class ResumableStream {
             isClosed = true;
             awaitsSequence = false;
             live.unsubscribe();
+            backlog.removeRangesBefore(Long.MAX_VALUE);
             onUnused.run();
         }
     }

@@ -12,10 +12,13 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.random.RandomGenerator;
 
-/** Requests pages for the subscribers that are behind, as fast as their sinks read. A sink's subscribers take turns. */
-final class PageScheduler {
+/** Serves the subscribers that are behind, as fast as their sinks read. A sink's subscribers take turns. */
+final class ReplayScheduler {
     /** A page has about 256 KiB, so the pages in flight fit between the two limits of a sink's queue. */
     private static final int MAX_PAGES_PER_SINK = 16;
+
+    /** Bounds what one duty cycle copies from the backlogs for a sink. */
+    private static final int MAX_BYTES_PER_TURN = 1 << 20;
 
     private static final class SinkReplays {
         final FeedSink sink;
@@ -27,13 +30,15 @@ final class PageScheduler {
         }
     }
 
+    final EventBacklog.Budget backlogBudget;
     private final Map<FeedSink, SinkReplays> replaysBySink = new LinkedHashMap<>();
     private final SequencedSet<ResumableStream> startedStreams = new LinkedHashSet<>();
     private final long maxQueuedBytes;
     private final RandomGenerator random;
-    private boolean isRequestDue;
+    private boolean isTurnDue;
 
-    PageScheduler(long maxQueuedBytes, RandomGenerator random) {
+    ReplayScheduler(long maxQueuedBytes, long maxBacklogBytes, RandomGenerator random) {
+        backlogBudget = new EventBacklog.Budget(maxBacklogBytes);
         this.maxQueuedBytes = maxQueuedBytes;
         this.random = random;
     }
@@ -46,7 +51,7 @@ final class PageScheduler {
     void addSubscriber(Subscriber subscriber) {
         if (!subscriber.isScheduled) {
             subscriber.isScheduled = true;
-            isRequestDue = true;
+            isTurnDue = true;
             replaysBySink
                     .computeIfAbsent(subscriber.sink, SinkReplays::new)
                     .waitingSubscribers
@@ -72,7 +77,7 @@ final class PageScheduler {
         if (reader.isScheduled) {
             replays.waitingSubscribers.add(reader);
         }
-        isRequestDue |= hasProgress;
+        isTurnDue |= hasProgress;
     }
 
     /** A position on the channel of the pages ends each page that has started. */
@@ -91,37 +96,39 @@ final class PageScheduler {
     }
 
     void scheduleRetry() {
-        isRequestDue = !replaysBySink.isEmpty();
+        isTurnDue = !replaysBySink.isEmpty();
     }
 
     /** A stream has one page in flight, which serves every cursor in its range. A random order of the sinks starves none. */
-    void requestDuePages() {
-        if (!isRequestDue) {
+    void continueReplays() {
+        if (!isTurnDue) {
             return;
         }
-        isRequestDue = false;
+        isTurnDue = false;
         List<SinkReplays> candidates = new ArrayList<>(replaysBySink.values());
         Collections.shuffle(candidates, random);
         for (SinkReplays replays : candidates) {
-            if (replays.sink.getQueuedBytes() <= maxQueuedBytes / 4) {
-                requestPages(replays);
-            }
+            continueReplays(replays);
             if (replays.pageCount == 0 && replays.waitingSubscribers.isEmpty()) {
                 replaysBySink.remove(replays.sink);
             }
         }
     }
 
-    private static void requestPages(SinkReplays replays) {
-        for (int count = replays.waitingSubscribers.size();
-                count > 0 && replays.pageCount < MAX_PAGES_PER_SINK;
-                count--) {
+    private void continueReplays(SinkReplays replays) {
+        long endQueuedBytes = Math.min(maxQueuedBytes / 4, replays.sink.getQueuedBytes() + MAX_BYTES_PER_TURN);
+        int blockedCount = 0;
+        while (blockedCount < replays.waitingSubscribers.size() && replays.sink.getQueuedBytes() <= endQueuedBytes) {
             Subscriber subscriber = replays.waitingSubscribers.removeFirst();
             if (!subscriber.isBehind()) {
                 subscriber.isScheduled = false;
-            } else if (subscriber.tryRequestPage()) {
+            } else if (subscriber.tryReadBacklog()) {
+                isTurnDue = true;
+                replays.waitingSubscribers.add(subscriber);
+            } else if (replays.pageCount < MAX_PAGES_PER_SINK && subscriber.tryRequestPage()) {
                 replays.pageCount++;
             } else {
+                blockedCount++;
                 replays.waitingSubscribers.add(subscriber);
             }
         }
