@@ -1,6 +1,5 @@
 package com.lucerna.exchange.client;
 
-import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.client.connection.FrameCodecs;
 import com.lucerna.exchange.client.connection.GatewayConnector;
 import com.lucerna.exchange.client.request.PendingReads;
@@ -174,14 +173,16 @@ public final class ExchangeSession {
     }
 
     /**
-     * Lets {@code onEvent} handle a run of one market's events in a loop of its own, which saves a dispatch for each. Takes the
-     * event after the last one if it has been received, and returns its offset in {@code buffer}, the argument of {@code
-     * onEvent}; see {@link StreamEvents#getFrameLength}. Returns -1 otherwise, and while a stream has a listener of its own.
+     * Lets {@code onEvent} handle a run of one market's events at once. Takes the received events that continue its event, and
+     * returns their total bytes. They follow that event in {@code buffer}, each after its length as a little-endian int32.
+     * Returns 0 at a second call, and while any stream has a listener of its own.
      */
-    public int takeNextEvent(DirectBuffer buffer) {
+    public int takeFollowingEvents(DirectBuffer buffer) {
         ExchangeSession source = streams.selectSession(FeedKind.MARKET);
         Link link = source.getLink();
-        return link == null || streams.consumers.hasListeners() ? -1 : source.streams.subscriptions.takeNextEvent(link, buffer);
+        return link == null || streams.consumers.hasListeners()
+                ? 0
+                : source.streams.subscriptions.takeFollowingEvents(link, buffer);
     }
 
     boolean isSubscribed(FeedKind feed, int marketId) {

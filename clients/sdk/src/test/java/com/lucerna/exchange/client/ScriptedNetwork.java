@@ -34,6 +34,7 @@ final class ScriptedNetwork implements Network {
         private final List<DirectBuffer> unflushedFrames = new ArrayList<>();
         private final List<DirectBuffer> flushedFrames = new ArrayList<>();
         private boolean isOpen = true;
+        private int followingBytes;
         boolean isLogoutAnswered = true;
 
         ScriptedLink(InetSocketAddress address, LinkListener listener) {
@@ -53,6 +54,27 @@ final class ScriptedNetwork implements Network {
                     listener.onFrame(this, frame, 0, length);
                 }
             });
+        }
+
+        /** Delivers frames that arrived in one read, each after its length. */
+        void deliverFrames(DirectBuffer frames, int length) {
+            events.add(() -> {
+                for (followingBytes = length; followingBytes > 0; ) {
+                    int offset = length - followingBytes;
+                    followingBytes -= Integer.BYTES + frames.getInt(offset);
+                    listener.onFrame(this, frames, offset + Integer.BYTES, frames.getInt(offset));
+                }
+            });
+        }
+
+        @Override
+        public int getFollowingBytes() {
+            return followingBytes;
+        }
+
+        @Override
+        public void skipFrames(int byteCount) {
+            followingBytes -= byteCount;
         }
 
         /** Returns and forgets the flushed frames of one kind. */

@@ -82,6 +82,10 @@ final class SessionFixture implements SessionListener {
     @Override
     public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
         notifications.add("event " + StreamEvents.getSequence(buffer, offset));
+        int followingBytes = session.getSession().takeFollowingEvents(buffer);
+        if (followingBytes > 0) {
+            notifications.add("followingBytes=" + followingBytes);
+        }
         nowMs += eventDurationMs;
     }
 

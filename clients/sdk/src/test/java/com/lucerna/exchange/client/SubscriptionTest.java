@@ -8,7 +8,9 @@ import com.lucerna.exchange.client.request.PendingReads;
 import com.lucerna.exchange.client.stream.StreamListener;
 import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
+import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
@@ -26,6 +28,7 @@ import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -336,6 +339,32 @@ final class SubscriptionTest {
         fixture.advanceTime(3_300);
 
         assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    @Test
+    void endsARunOfEventsAtAnotherMarketAndAtAGap() {
+        subscribeToMarket();
+        var frames = new ExpandableArrayBuffer();
+        int eventBytes = Messages.HEADER_BYTES + BookEventEncoder.BLOCK_LENGTH;
+        int length = 0;
+        for (int[] event : new int[][] {{1, 1}, {1, 2}, {1, 3}, {2, 4}, {1, 4}, {1, 6}}) {
+            frames.putInt(length, eventBytes);
+            MessageWriter.beginMessage(new BookEventEncoder(), frames, length + Integer.BYTES)
+                    .marketId(event[0])
+                    .sequence(event[1]);
+            length += Integer.BYTES + eventBytes;
+        }
+        fixture.network.links.getLast().deliverFrames(frames, length);
+        fixture.advanceTime(1);
+
+        assertThat(fixture.notifications)
+                .containsExactly(
+                        "accepted",
+                        "event 1",
+                        "followingBytes=" + 2 * (Integer.BYTES + eventBytes),
+                        "event 4",
+                        "gap isMarked=false",
+                        "event 6");
     }
 
     private void subscribeToMarket() {

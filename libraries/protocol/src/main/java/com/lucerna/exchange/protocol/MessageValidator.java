@@ -96,8 +96,7 @@ public final class MessageValidator {
             return BAD_LENGTH;
         }
         // Results and events, which are nearly all frames, need only this comparison.
-        return !isExact
-                        && isCompleteFixedFrame(buffer, offset, endOffset - offset)
+        return !isExact && isCompleteFixedFrame(buffer, offset, endOffset - offset)
                 ? endOffset
                 : skipFields(buffer, offset, endOffset);
     }

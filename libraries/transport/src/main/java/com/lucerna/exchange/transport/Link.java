@@ -43,17 +43,14 @@ public interface Link {
 
     boolean isOpen();
 
-    /**
-     * During {@link LinkListener#onFrame}, returns the offset in the same buffer of the next frame, if it has been received
-     * and may be delivered. Its length precedes it. Returns -1 otherwise.
-     */
-    default int peekFrameOffset() {
-        return -1;
+    /** During {@link LinkListener#onFrame}, returns the number of deliverable bytes that follow the frame in its buffer. */
+    default int getFollowingBytes() {
+        return 0;
     }
 
-    /** Consumes the frame that {@link #peekFrameOffset} has just found, so that the listener is not called for it. */
-    default void skipFrame(int length) {
-        throw new IllegalStateException("peekFrameOffset found no frame");
+    /** Consumes whole frames of {@link #getFollowingBytes}, so that the listener is not called for them. */
+    default void skipFrames(int byteCount) {
+        throw new IllegalStateException("no frames follow: byteCount=" + byteCount);
     }
 
     /** Returns the identity in the peer's certificate. Valid from {@code onOpen}. */

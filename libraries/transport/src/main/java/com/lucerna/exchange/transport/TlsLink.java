@@ -479,19 +479,13 @@ final class TlsLink extends Selectable implements Link {
     }
 
     @Override
-    public int peekFrameOffset() {
-        ByteQueue input = deliveredInput;
-        if (input == null || input.getSize() < FRAME_HEADER_BYTES || !isReadEnabled || state != State.OPEN) {
-            return -1;
-        }
-        int length = input.getBuffer().getInt(input.getReadOffset(), ByteOrder.LITTLE_ENDIAN);
-        boolean isComplete = length >= 0 && length <= Math.min(maxFrameBytes, input.getSize() - FRAME_HEADER_BYTES);
-        return isComplete ? input.getReadOffset() + FRAME_HEADER_BYTES : -1;
+    public int getFollowingBytes() {
+        return deliveredInput != null && isReadEnabled && state == State.OPEN ? deliveredInput.getSize() : 0;
     }
 
     @Override
-    public void skipFrame(int length) {
-        requireNonNull(deliveredInput).consume(FRAME_HEADER_BYTES + length);
+    public void skipFrames(int byteCount) {
+        requireNonNull(deliveredInput).consume(byteCount);
     }
 
     private void writeOutput() {

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.gateway;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
@@ -58,7 +58,11 @@ final class ShardFeeds {
         nextPublishNs = context.clock().nanoTime();
         sampleStartNs = nextPublishNs;
         long maxSinkQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_SINK_QUEUE_BYTES);
-        var options = new Feeds.Options(isFeedShard ? FEED_SHARD_LINK_COUNT : 1, maxSinkQueueBytes, gateway.getSettings().maxTotalClientQueueBytes() / gateway.getRoles().getShardCount());
+        var options = new Feeds.Options(
+                isFeedShard ? FEED_SHARD_LINK_COUNT : 1,
+                maxSinkQueueBytes,
+                gateway.getSettings().maxTotalClientQueueBytes()
+                        / gateway.getRoles().getShardCount());
         var dispatcher = new ReplyDispatcher(listener);
         operatorFeeds =
                 new Feeds(context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher, options);
@@ -98,7 +102,8 @@ final class ShardFeeds {
             sampleEventCount += eventCount;
             if (nowNs - sampleStartNs >= RATE_SAMPLE_INTERVAL_NS) {
                 long eventsPerMs = sampleEventCount / NANOSECONDS.toMillis(nowNs - sampleStartNs);
-                publishIntervalNs = eventsPerMs < HIGH_RATE_EVENTS_PER_MS ? MIN_PUBLISH_INTERVAL_NS : HIGH_RATE_PUBLISH_INTERVAL_NS;
+                publishIntervalNs =
+                        eventsPerMs < HIGH_RATE_EVENTS_PER_MS ? MIN_PUBLISH_INTERVAL_NS : HIGH_RATE_PUBLISH_INTERVAL_NS;
                 sampleStartNs = nowNs;
                 sampleEventCount = 0;
             }

@@ -1,23 +1,22 @@
 package com.lucerna.exchange.checker;
 
-import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import org.agrona.DirectBuffer;
+import java.util.function.IntToLongFunction;
+import java.util.zip.CRC32C;
 
 /**
  * Checks that one subscriber's stream of one market has no unmarked gap, and hashes it in segments that end at
  * multiples of a length that all subscribers share. Equal ranges must have equal hashes. Not thread-safe.
  */
 public final class StreamChecker {
-    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-
     private final int marketIndex;
     private final long segmentMask;
     private final ViolationLog violations;
     private final Consumer<Segment> segmentConsumer;
     private long firstSequence;
     private long nextSequence;
-    private long hash;
+    private final CRC32C hash = new CRC32C();
 
     /** The hash of the events from {@code firstSequence} to {@code lastSequence}. */
     public record Segment(int marketIndex, long firstSequence, long lastSequence, long hash) {}
@@ -31,28 +30,39 @@ public final class StreamChecker {
         this.segmentConsumer = segmentConsumer;
     }
 
-    /** Checks and hashes an encoded event of at least 8 bytes. */
-    public void checkEvent(long sequence, DirectBuffer buffer, int offset, int length) {
-        if (sequence != nextSequence && nextSequence != 0) {
-            violations.report(
-                    Promise.P3,
-                    "The feed of market=" + (marketIndex + 1) + " delivered sequence=" + sequence
-                            + " where expectedSequence=" + nextSequence);
-            endSegment();
+    /**
+     * Checks and hashes the events in {@code frames}, each of which follows its length as a little-endian int32, and returns
+     * their count. {@code sequenceReader} gets the offset of each event once, in order.
+     */
+    public int checkEvents(ByteBuffer frames, IntToLongFunction sequenceReader) {
+        int eventCount = 0;
+        int hashedBytes = 0;
+        for (int offset = 0; offset < frames.limit(); eventCount++) {
+            long sequence = sequenceReader.applyAsLong(offset + Integer.BYTES);
+            if (sequence != nextSequence && nextSequence != 0) {
+                reportUnmarkedGap(sequence);
+                hash.update(frames.array(), hashedBytes, offset - hashedBytes);
+                hashedBytes = offset;
+                endSegment();
+            }
+            firstSequence = firstSequence == 0 ? sequence : firstSequence;
+            nextSequence = sequence + 1;
+            offset += Integer.BYTES + frames.getInt(offset);
+            if ((sequence & segmentMask) == 0) {
+                hash.update(frames.array(), hashedBytes, offset - hashedBytes);
+                hashedBytes = offset;
+                endSegment();
+            }
         }
-        if (firstSequence == 0) {
-            firstSequence = sequence;
-        }
-        int lastWordOffset = offset + length - Long.BYTES;
-        long eventHash = 0;
-        for (int wordOffset = offset; wordOffset < lastWordOffset; wordOffset += Long.BYTES) {
-            eventHash = hashWord(eventHash, buffer.getLong(wordOffset, ByteOrder.LITTLE_ENDIAN));
-        }
-        hash = hashWord(hash, hashWord(eventHash, buffer.getLong(lastWordOffset, ByteOrder.LITTLE_ENDIAN)));
-        nextSequence = sequence + 1;
-        if ((sequence & segmentMask) == 0) {
-            endSegment();
-        }
+        hash.update(frames.array(), hashedBytes, frames.limit() - hashedBytes);
+        return eventCount;
+    }
+
+    private void reportUnmarkedGap(long sequence) {
+        violations.report(
+                Promise.P3,
+                "The feed of market=" + (marketIndex + 1) + " delivered sequence=" + sequence
+                        + " where expectedSequence=" + nextSequence);
     }
 
     /** Ends the present segment at a marked gap or at the end of the subscription. Any sequence may follow. */
@@ -66,15 +76,11 @@ public final class StreamChecker {
         return nextSequence - 1;
     }
 
-    private static long hashWord(long hash, long word) {
-        return Long.rotateLeft((hash ^ word) * HASH_MULTIPLIER, 29);
-    }
-
     private void endSegment() {
         if (firstSequence != 0) {
-            segmentConsumer.accept(new Segment(marketIndex, firstSequence, nextSequence - 1, hash));
+            segmentConsumer.accept(new Segment(marketIndex, firstSequence, nextSequence - 1, hash.getValue()));
         }
         firstSequence = 0;
-        hash = 0;
+        hash.reset();
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.ToyExchange.Bug;
 import com.lucerna.exchange.checker.ToyExchange.Result;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -174,7 +176,9 @@ final class PlantedBugTest {
                 buffer.putLong(0, event.orderId());
                 buffer.putLong(8, event.remainingLots());
                 buffer.putInt(17, (int) event.priceTicks());
-                stream.checkEvent(event.sequence(), buffer, 0, buffer.capacity());
+                ByteBuffer frame =
+                        ByteBuffer.allocate(Integer.BYTES + buffer.capacity()).order(ByteOrder.LITTLE_ENDIAN);
+                stream.checkEvents(frame.putInt(buffer.capacity()).put(buffer.byteArray()), _ -> event.sequence());
             }
             stream.endStream();
         }

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.loadgen.feed;
 
-import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.checker.StreamChecker;
 import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.result.Count;
 import com.lucerna.exchange.loadgen.result.Timing;
@@ -15,7 +15,9 @@ import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes every event of some markets on one session: checks and hashes each stream, and times a sample of events. */
 public final class FullSubscriber implements Subscriber {
+    private static final int TEMPLATE_ID_OFFSET = MessageHeaderDecoder.templateIdEncodingOffset();
+    private static final int SEQUENCE_OFFSET = Messages.HEADER_BYTES + BookEventDecoder.sequenceEncodingOffset();
+    private static final int ORDER_ID_OFFSET = Messages.HEADER_BYTES + BookEventDecoder.orderIdEncodingOffset();
+    private static final int ACTION_OFFSET = Messages.HEADER_BYTES + BookEventDecoder.actionEncodingOffset();
+
     private final ClientThread thread;
     private final RunContext context;
     private final ClientSession session;
@@ -36,6 +43,9 @@ public final class FullSubscriber implements Subscriber {
     private final BookEventDecoder bookEvent = new BookEventDecoder();
     private final TradeEventDecoder tradeEvent = new TradeEventDecoder();
     private final Int2ObjectHashMap<CompletableFuture<Boolean>> startsByMarketId = new Int2ObjectHashMap<>();
+    /** A copy of the present run of events. */
+    private ByteBuffer frames = ByteBuffer.allocate(0);
+
     /** Orders acknowledged earlier are not timed, because the subscriber was not connected or read slowly. */
     private long timedFromNs;
 
@@ -103,16 +113,12 @@ public final class FullSubscriber implements Subscriber {
         }
     }
 
-    private void handleBookEvent(int marketIndex, long sequence) {
-        long orderId = bookEvent.orderId();
-        boolean isAdd = bookEvent.actionRaw() == BookAction.ADD.value();
-        if (bookListener != null && isAdd) {
-            bookListener.onQueued(marketIndex, sequence, orderId, bookEvent.priceTicks(), bookEvent.remainingLots());
-        } else if (bookListener != null) {
-            bookListener.onReduced(marketIndex, sequence, orderId, bookEvent.remainingLots());
-        }
+    private void timeEvent(int marketIndex, int offset) {
+        long orderId = frames.getLong(offset + ORDER_ID_OFFSET);
         // Order ids increase, so any other ADD is an amend.
-        if (FeedLatencyProbe.isSampled(orderId) && isAdd && orderId > newestOrderIds[marketIndex]) {
+        if (FeedLatencyProbe.isSampled(orderId)
+                && orderId > newestOrderIds[marketIndex]
+                && frames.get(offset + ACTION_OFFSET) == BookAction.ADD.value()) {
             long acknowledgmentNs = latencyProbe.findAcknowledgmentNs(orderId);
             if (acknowledgmentNs >= timedFromNs) {
                 long latencyNs = context.clock().getRunNs() - acknowledgmentNs;
@@ -120,6 +126,22 @@ public final class FullSubscriber implements Subscriber {
             }
         }
         newestOrderIds[marketIndex] = Math.max(newestOrderIds[marketIndex], orderId);
+    }
+
+    private void reportChange(BookChangeListener listener, int marketIndex, DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        long sequence = StreamEvents.getSequence(buffer, offset);
+        if (templateId == BookEventDecoder.TEMPLATE_ID) {
+            if (Messages.wrapDecoder(bookEvent, buffer, offset).action() == BookAction.ADD) {
+                listener.onQueued(
+                        marketIndex, sequence, bookEvent.orderId(), bookEvent.priceTicks(), bookEvent.remainingLots());
+            } else {
+                listener.onReduced(marketIndex, sequence, bookEvent.orderId(), bookEvent.remainingLots());
+            }
+        } else if (templateId == TradeEventDecoder.TEMPLATE_ID
+                && Messages.wrapDecoder(tradeEvent, buffer, offset).kind() != FillKind.DELEVERAGE) {
+            listener.onReduced(marketIndex, sequence, tradeEvent.makerOrderId(), tradeEvent.makerRemainingLots());
+        }
     }
 
     private final class Listener implements SessionListener {
@@ -133,26 +155,22 @@ public final class FullSubscriber implements Subscriber {
         public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
             int marketIndex = context.plan().findMarketIndex(StreamEvents.getMarketId(buffer, offset));
             StreamChecker stream = Objects.requireNonNull(streams[marketIndex]);
-            int eventCount = 0;
-            for (int eventOffset = offset; eventOffset >= 0; eventOffset = session.takeNextEvent(buffer)) {
-                int eventLength = eventCount++ == 0 ? length : StreamEvents.getFrameLength(buffer, eventOffset);
-                long sequence = StreamEvents.getSequence(buffer, eventOffset);
-                stream.checkEvent(sequence, buffer, eventOffset, eventLength);
-                applyEvent(marketIndex, sequence, buffer, eventOffset);
+            int runBytes = length + session.takeFollowingEvents(buffer);
+            if (frames.capacity() < Integer.BYTES + runBytes) {
+                frames = ByteBuffer.allocate(2 * runBytes).order(ByteOrder.LITTLE_ENDIAN);
             }
+            frames.limit(Integer.BYTES + runBytes).putInt(0, length);
+            buffer.getBytes(offset, frames.array(), Integer.BYTES, runBytes);
+            int eventCount = stream.checkEvents(frames, copyOffset -> {
+                if (frames.get(copyOffset + TEMPLATE_ID_OFFSET) == BookEventDecoder.TEMPLATE_ID) {
+                    timeEvent(marketIndex, copyOffset);
+                }
+                if (bookListener != null) {
+                    reportChange(bookListener, marketIndex, buffer, offset + copyOffset - Integer.BYTES);
+                }
+                return frames.getLong(copyOffset + SEQUENCE_OFFSET);
+            });
             thread.getRecorder().addCount(thread.getPhaseIndex(), Count.FULL_FEED_EVENTS, eventCount);
-        }
-
-        private void applyEvent(int marketIndex, long sequence, DirectBuffer buffer, int offset) {
-            int templateId = Messages.getTemplateId(buffer, offset);
-            if (templateId == BookEventDecoder.TEMPLATE_ID) {
-                Messages.wrapDecoder(bookEvent, buffer, offset);
-                handleBookEvent(marketIndex, sequence);
-            } else if (bookListener != null && templateId == TradeEventDecoder.TEMPLATE_ID
-                    && Messages.wrapDecoder(tradeEvent, buffer, offset).kind() != FillKind.DELEVERAGE) {
-                bookListener.onReduced(
-                        marketIndex, sequence, tradeEvent.makerOrderId(), tradeEvent.makerRemainingLots());
-            }
         }
 
         @Override
@@ -161,8 +179,8 @@ public final class FullSubscriber implements Subscriber {
                 endStream(context.plan().findMarketIndex(marketId));
                 thread.getRecorder().addCount(thread.getPhaseIndex(), Count.FEED_GAPS, 1);
                 if (bookListener != null) {
-bookListener.onGap(context.plan().findMarketIndex(marketId));
-}
+                    bookListener.onGap(context.plan().findMarketIndex(marketId));
+                }
             }
         }
     }

@@ -81,9 +81,9 @@ public final class ClientSession {
         throttle = new ReadThrottle(thread, session, bytesPerSecond, durationSeconds);
     }
 
-    /** As {@link ExchangeSession#takeNextEvent}. A throttle must see each event. */
-    public int takeNextEvent(DirectBuffer buffer) {
-        return throttle == null ? session.takeNextEvent(buffer) : -1;
+    /** As {@link ExchangeSession#takeFollowingEvents}. A throttle must see each event. */
+    public int takeFollowingEvents(DirectBuffer buffer) {
+        return throttle == null ? session.takeFollowingEvents(buffer) : 0;
     }
 
     /** Goes online, and returns a future that completes at the login. */

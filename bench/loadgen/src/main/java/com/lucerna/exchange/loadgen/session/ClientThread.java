@@ -61,8 +61,8 @@ public final class ClientThread implements AutoCloseable {
         /** Sends what is due, and returns the number of arrivals. */
         int sendDueMessages();
 
-        /** Prepares one arrival that is due soon, and returns 1, or returns 0 if there is none. */
-        int drawAhead();
+        /** Prepares arrivals that are due soon, and returns their count. */
+        int drawAhead(boolean isIdle);
 
         /** Returns the time of the next arrival, since time 0. */
         long getNextArrivalNs();
@@ -212,7 +212,7 @@ public final class ClientThread implements AutoCloseable {
             }
             workCount += runTimers();
             workCount += group.doWork();
-            return workCount == 0 && sender != null ? sender.drawAhead() : workCount;
+            return sender == null ? workCount : workCount + sender.drawAhead(/* isIdle= */ workCount == 0);
         }
 
         @Override

@@ -23,6 +23,9 @@ public final class ScheduledSender implements ClientThread.Sender {
     private static final int MAX_FRAMES_PER_CYCLE = 2_048;
 
     private static final long MAX_LEAD_NS = MILLISECONDS.toNanos(10);
+    private static final long MAX_BUSY_NS = MILLISECONDS.toNanos(1);
+    private static final long MAX_ON_SCHEDULE_LAG_NS = 500_000;
+    private static final int MAX_BUSY_DRAW_COUNT = 48;
 
     private final TradingContext context;
     private final Trader[] traders;
@@ -34,6 +37,7 @@ public final class ScheduledSender implements ClientThread.Sender {
     private final long[] sentTimesNs = new long[MAX_FRAMES_PER_CYCLE];
     private final int[] sentMessageCounts = new int[MAX_FRAMES_PER_CYCLE];
     private final int[] sentPhaseIndexes = new int[MAX_FRAMES_PER_CYCLE];
+    private long lastIdleNs;
 
     public ScheduledSender(TradingContext context, List<Trader> traderList) {
         this.context = context;
@@ -96,13 +100,18 @@ public final class ScheduledSender implements ClientThread.Sender {
         return frameCount;
     }
 
+    /** A thread that is never idle draws whenever it is on schedule, so that it does not enter a burst without a lead. */
     @Override
-    public int drawAhead() {
-        if (getNextUndrawnNs() > context.clock.getRunNs() + MAX_LEAD_NS) {
-            return 0;
+    public int drawAhead(boolean isIdle) {
+        long nowNs = context.clock.getRunNs();
+        lastIdleNs = isIdle ? nowNs : lastIdleNs;
+        boolean isSaturated = nowNs - lastIdleNs > MAX_BUSY_NS && getNextArrivalNs() > nowNs - MAX_ON_SCHEDULE_LAG_NS;
+        int maxCount = isIdle ? 1 : isSaturated ? MAX_BUSY_DRAW_COUNT : 0;
+        int count = 0;
+        for (; count < maxCount && getNextUndrawnNs() <= nowNs + MAX_LEAD_NS; count++) {
+            drawArrival();
         }
-        drawArrival();
-        return 1;
+        return count;
     }
 
     private void drawArrival() {

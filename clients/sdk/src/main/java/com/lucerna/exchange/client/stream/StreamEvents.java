@@ -26,11 +26,6 @@ public final class StreamEvents {
         return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
     }
 
-    /** Returns the length of an event that {@code ExchangeSession.takeNextEvent} has returned. */
-    public static int getFrameLength(DirectBuffer buffer, int offset) {
-        return buffer.getInt(offset - Integer.BYTES, ByteOrder.LITTLE_ENDIAN);
-    }
-
     static boolean isCompleteMarketEvent(DirectBuffer buffer, int offset, int length) {
         if (!MessageValidator.isCompleteFixedFrame(buffer, offset, length)) {
             return false;

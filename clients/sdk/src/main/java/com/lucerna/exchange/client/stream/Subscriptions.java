@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeEncoder;
 import com.lucerna.exchange.transport.Link;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -68,6 +69,7 @@ public final class Subscriptions {
     /** The market stream whose event the listener is handling, unless the listener has changed a subscription. */
     private @Nullable StreamState currentMarket;
 
+    private int currentEndOffset;
     private long subscribeCount;
 
     public Subscriptions(FrameCodecs codecs, StreamListener listener) {
@@ -239,22 +241,33 @@ public final class Subscriptions {
         listener.onStreamHeartbeat(feed, subscription.marketId);
     }
 
-    /** See {@code ExchangeSession.takeNextEvent}. */
-    public int takeNextEvent(Link link, DirectBuffer buffer) {
+    /** See {@code ExchangeSession.takeFollowingEvents}. */
+    public int takeFollowingEvents(Link link, DirectBuffer buffer) {
         StreamState market = currentMarket;
-        int offset = link.peekFrameOffset();
-        if (market == null || offset < 0) {
-            return -1;
+        currentMarket = null;
+        if (market == null) {
+            return 0;
         }
-        int length = StreamEvents.getFrameLength(buffer, offset);
-        if (!StreamEvents.isCompleteMarketEvent(buffer, offset, length)
-                || StreamEvents.getMarketId(buffer, offset) != market.marketId
-                || StreamEvents.getSequence(buffer, offset) != market.nextSequence) {
-            return -1;
+        int endOffset = currentEndOffset + link.getFollowingBytes();
+        int frameOffset = currentEndOffset;
+        long sequence = market.nextSequence;
+        for (; endOffset - frameOffset >= Integer.BYTES; sequence++) {
+            int length = buffer.getInt(frameOffset, ByteOrder.LITTLE_ENDIAN);
+            int offset = frameOffset + Integer.BYTES;
+            if (length > endOffset - offset
+                    || !StreamEvents.isCompleteMarketEvent(buffer, offset, length)
+                    || StreamEvents.getMarketId(buffer, offset) != market.marketId
+                    || StreamEvents.getSequence(buffer, offset) != sequence) {
+                break;
+            }
+            frameOffset = offset + length;
         }
-        link.skipFrame(length);
-        market.lastSequence = market.nextSequence++;
-        return offset;
+        if (sequence > market.nextSequence) {
+            link.skipFrames(frameOffset - currentEndOffset);
+            market.nextSequence = sequence;
+            market.lastSequence = sequence - 1;
+        }
+        return frameOffset - currentEndOffset;
     }
 
     public void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
@@ -284,6 +297,7 @@ public final class Subscriptions {
             subscription.lastSequence = sequence;
         }
         currentMarket = subscription.feed == FeedKind.MARKET ? subscription : null;
+        currentEndOffset = offset + length;
         try {
             listener.onEvent(subscription.feed, templateId, buffer, offset, length);
         } finally {
