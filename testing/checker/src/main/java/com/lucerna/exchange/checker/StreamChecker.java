@@ -41,21 +41,26 @@ public final class StreamChecker {
             long sequence = sequenceReader.applyAsLong(offset + Integer.BYTES);
             if (sequence != nextSequence && nextSequence != 0) {
                 reportUnmarkedGap(sequence);
-                hash.update(frames.array(), hashedBytes, offset - hashedBytes);
-                hashedBytes = offset;
+                hashedBytes = hashRange(frames, hashedBytes, offset);
                 endSegment();
             }
             firstSequence = firstSequence == 0 ? sequence : firstSequence;
             nextSequence = sequence + 1;
             offset += Integer.BYTES + frames.getInt(offset);
             if ((sequence & segmentMask) == 0) {
-                hash.update(frames.array(), hashedBytes, offset - hashedBytes);
-                hashedBytes = offset;
+                hashedBytes = hashRange(frames, hashedBytes, offset);
                 endSegment();
             }
         }
-        hash.update(frames.array(), hashedBytes, frames.limit() - hashedBytes);
+        hashRange(frames, hashedBytes, frames.limit());
         return eventCount;
+    }
+
+    /** Returns {@code endOffset}. */
+    private int hashRange(ByteBuffer frames, int offset, int endOffset) {
+        int arrayOffset = frames.arrayOffset() + offset;
+        hash.update(frames.array(), arrayOffset, endOffset - offset);
+        return endOffset;
     }
 
     private void reportUnmarkedGap(long sequence) {

@@ -160,7 +160,7 @@ public final class FullSubscriber implements Subscriber {
                 frames = ByteBuffer.allocate(2 * runBytes).order(ByteOrder.LITTLE_ENDIAN);
             }
             frames.limit(Integer.BYTES + runBytes).putInt(0, length);
-            buffer.getBytes(offset, frames.array(), Integer.BYTES, runBytes);
+            buffer.getBytes(offset, frames, Integer.BYTES, runBytes);
             int eventCount = stream.checkEvents(frames, copyOffset -> {
                 if (frames.get(copyOffset + TEMPLATE_ID_OFFSET) == BookEventDecoder.TEMPLATE_ID) {
                     timeEvent(marketIndex, copyOffset);
