@@ -58,6 +58,8 @@ The refusal needed a way out, because every real backup is old. An accepted loss
 
 ## Later changes
 
+[Three replicas](registry-replicas.md) have replaced the mirror.
+
 The wait of 2 s and the unsynced receipts were wrong: see [kb01](bugs/kb01-claim-paid-twice.md). An accepted loss now
 [restores deposits](bugs/kb06-accept-loss-drops-deposit.md), and a mirror image with an unconfirmed entry is
 [replaced](bugs/kb22-mirror-with-unconfirmed-entry.md).

@@ -224,7 +224,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="LucernaCheckpointsLate",severity="critical"}', value: 1 }
 
-  - name: the mirror is down, and checkpoints stop
+  - name: the registry has no leader, and checkpoints stop
     interval: 15s
     input_series: [
       *leader, *gateway, *generation, *registry, *up0, *voter0, *up1, *voter1, *up2, *voter2,

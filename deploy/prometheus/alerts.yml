@@ -142,7 +142,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The registry's journal is unconfirmed, a copy is unavailable or no majority stores receipts, so deposits and claims wait."
+          summary: "{{ $labels.instance }} has no leader or no usable journal, or operators do not confirm its journal."
           runbook: docs/runbooks.md#registry-down
       - alert: LucernaCatchUpSlow
         expr: >-

@@ -1,6 +1,6 @@
 # fifth-servers-01: a very large loss cannot be accepted with a separate mirror
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester, on real processes.
 
@@ -9,6 +9,6 @@ With 400,003 it succeeded.
 
 **Cause.** An acceptance is one journal entry with a row for each lost deposit, and a request to the mirror has at most 65 MiB.
 
-**No fix was tried.** A higher limit only moves the threshold. The acceptance would have to span several entries, and resume after a kill between them.
+**Fix.** An acceptance takes one entry for each 200,000 deposits, and a repetition continues it. The mirror is [gone](../registry-replicas.md).
 
-**Test.** `AcceptedLossTest.acceptanceOfAMillionDepositsFitsARequestToTheMirror`.
+**Test.** `AcceptedLossTest.everyEntryOfALargeAcceptanceFitsARequest`.

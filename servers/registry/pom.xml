@@ -9,6 +9,7 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-config</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-telemetry</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-settlement</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
     <dependency><groupId>org.xerial</groupId><artifactId>sqlite-jdbc</artifactId></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-test-support</artifactId></dependency>

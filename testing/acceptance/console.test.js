@@ -68,7 +68,6 @@ describe("the console", () => {
       "--election-timeout-ms=300",
       "--faucet",
       "--gateways=127.0.0.1",
-      "--registry-mirror=127.0.0.1",
     );
     await startServers(servers.listNames());
     [browser, url] = await Promise.all([launchBrowser(), servers.startConsole()]);
@@ -93,7 +92,7 @@ describe("the console", () => {
     await expectText("#banner.good", /Trading is running Cluster 1 is active, .* 2 of 2 markets are open/);
     await expectText(
       "#servers",
-      /registry READY .* registry-mirror READY .* gateway-0 READY .* archive-0 READY position/,
+      /registry READY .* gateway-0 READY .* archive-0 READY position/,
     );
     for (const { targets } of JSON.parse(deployment.readFile("prometheus-targets.json"))) {
       assert.match(await (await fetch(`http://${targets[0]}/metrics`)).text(), /# TYPE lucerna_/);

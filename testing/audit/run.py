@@ -130,7 +130,7 @@ async def _audit_cluster(options: RunOptions, history: History) -> None:
     # Seeds 3 and 4 of every four, so with 3 and with 5 operators. The matrix aims at scheduled epoch ends.
     if (options.seed - 1) % 4 >= 2 and not options.handoff_cases:
         deployment.enable_early_checkpoints()
-    registry = Registry(deployment.registry.ports[0], deployment.tls)
+    registry = Registry(deployment.registry_ports, deployment.tls)
     context = Context(deployment, registry, history, options.seed, options.checks_timing)
     try:
         await _run_phases(context, options)

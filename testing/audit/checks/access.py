@@ -44,7 +44,7 @@ async def check_registry_body_limits(context: Context) -> None:
         ("administrator", _MAX_ANONYMOUS_BODY_BYTES + 1, "INVALID_REQUEST"),
         ("administrator", _MAX_BODY_BYTES + 1, "REQUEST_TOO_LARGE"),
     ):
-        registry = Registry(deployment.registry.ports[0], deployment.create_tls_context(key_owner))
+        registry = Registry(deployment.registry_ports, deployment.create_tls_context(key_owner))
         response = await registry.send_request("checkpoints", "x" * (body_bytes - _JSON_QUOTE_BYTES))
         subject = f"body_bytes={body_bytes} at the registry with certificate={key_owner}"
         context.history.check_guard(subject, response.body.get("code"), expected_code)

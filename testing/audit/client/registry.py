@@ -5,6 +5,7 @@ import hashlib
 import hmac
 import ssl
 import struct
+from collections.abc import Sequence
 
 from audit.client.ed25519 import sign_message
 from audit.client.https import Json, Response, request_json
@@ -13,15 +14,21 @@ _PORT_KINDS = ("peer", "order", "feed", "snapshot", "status")
 
 
 class Registry:
-    def __init__(self, port: int, tls: ssl.SSLContext) -> None:
-        self._port = port
+    def __init__(self, ports: Sequence[int], tls: ssl.SSLContext) -> None:
+        self._ports = ports
+        self._leader_index = 0
         self._tls = tls
 
     async def send_request(self, path: str, body: Json = None) -> Response:
-        """Repeats the request, which is documented as safe, until its outcome is known."""
-        while not 200 <= (response := await request_json(self._port, f"/v1/{path}", body, self._tls)).status < 500:
-            await asyncio.sleep(0.2)
-        return response
+        """Repeats the request, which is documented as safe, at each replica in turn until its outcome is known."""
+        index = self._leader_index
+        while True:
+            response = await request_json(self._ports[index], f"/v1/{path}", body, self._tls)
+            if 200 <= response.status < 500:
+                self._leader_index = index
+                return response
+            index = (index + 1) % len(self._ports)
+            await asyncio.sleep(0.2 / len(self._ports))
 
     async def fetch_json(self, path: str, body: Json = None) -> Json:
         response = await self.send_request(path, body)

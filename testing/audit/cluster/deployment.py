@@ -82,15 +82,24 @@ class Deployment:
         config = self.read_toml("lucerna.toml")
         self.exchange_id: str = config["exchange_id"]
         self.tls = self.create_tls_context()
-        registry = config["registry"]
-        self.registry = self._create_server("registry", ["registry"], [registry["port"]], registry["status_port"], [])
-        self.mirror_disk = Machine(work_directory / "control" / "mirror", [self.directory / "data" / "registry-mirror"])
+        replicas = self.read_toml("registry-replicas.toml")["replicas"]
+        self.registry_ports: list[int] = [replica["port"] for replica in replicas]
+        self.registries = [
+            self._create_server(
+                f"registry-{index}" if index else "registry",
+                ["registry", "--id", str(index)],
+                [replica["port"], replica["peer_port"]],
+                replica["status_port"],
+                [*self.registry_ports, *(peer["peer_port"] for peer in replicas)],
+            )
+            for index, replica in enumerate(replicas)
+        ]
         # The operators of each running generation. `upgrade start` continues with consecutive ports.
         self.clusters: dict[int, list[Server]] = {}
         self.generation = 1
         first_port = self.add_cluster(1)[0].ports[0]
         port_count = MAX_GENERATION * _MAX_OPERATOR_COUNT * _PORTS_PER_OPERATOR + _ARCHIVE_PORT_COUNT
-        remote_ports = [*self.registry.ports, *range(first_port, first_port + port_count)]
+        remote_ports = [*self.registry_ports, *range(first_port, first_port + port_count)]
         self.gateways = [
             self._create_server(
                 f"gateway-{index}",
@@ -122,7 +131,7 @@ class Deployment:
     @property
     def servers(self) -> list[Server]:
         operators = [server for cluster in self.clusters.values() for server in cluster]
-        return [self.registry, *self.gateways, self.archive, *operators]
+        return [*self.registries, *self.gateways, self.archive, *operators]
 
     def _create_files(self, operator_count: int) -> None:
         self.directory.mkdir()
@@ -133,6 +142,7 @@ class Deployment:
             "--epoch-s": EPOCH_S,
             "--operators": format_hosts(operator_count),
             "--gateways": format_hosts(GATEWAY_COUNT),
+            "--registry": format_hosts(3),
             "--shards": SHARDS_PER_GATEWAY,
         }
         completed = self._run_launcher("init", "--faucet", *(f"{name}={value}" for name, value in options.items()))
@@ -155,7 +165,7 @@ class Deployment:
     def _create_server(
         self, name: str, arguments: list[str], ports: list[int], status_port: int, remote_ports: list[int]
     ) -> Server:
-        kinds = ("data",) if name == "registry" else ("data", "snapshots")
+        kinds = ("data",) if arguments[0] == "registry" else ("data", "snapshots")
         machine = Machine(self._work_directory / "control" / name, [self.directory / kind / name for kind in kinds])
         options = [
             *self._release.read_server_options(arguments[0]),
@@ -188,7 +198,7 @@ class Deployment:
         members = self.read_toml(f"cluster-{generation}.toml")["operators"]
         ports = [[member[f"{kind}_port"] for kind in ("peer", "order", "feed", "snapshot")] for member in members]
         earlier_ports = [server.ports for server in self.clusters.get(generation - 1, [])]
-        remote_ports = [port for group in (self.registry.ports, *earlier_ports, *ports) for port in group]
+        remote_ports = [port for group in (self.registry_ports, *earlier_ports, *ports) for port in group]
         self.clusters[generation] = [
             self._create_server(
                 f"operator-{generation}-{index}",

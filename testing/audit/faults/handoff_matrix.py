@@ -174,7 +174,7 @@ class HandoffMatrix:
                 fault: Fault = injector.kill_processes if action == "kill" else injector.pause_processes
                 return fault(operators[:1])
             case ["kill", target]:
-                return injector.kill_processes(green if target == "green" else [self._deployment.registry])
+                return injector.kill_processes(green if target == "green" else self._deployment.registries)
             case ["slow", "green"]:
                 return injector.delay_syncs(green, 600_000)
             case ["isolate", "green", "from", "gateways"]:
@@ -226,7 +226,7 @@ class HandoffMatrix:
         request and private read, and no public read."""
         blue, gateways, injector = self._deployment.operators, self._deployment.gateways, self._injector
         async with injector.block_links(
-            list_links([*blue, *gateways], [*self._steps.green, self._deployment.registry])
+            list_links([*blue, *gateways], [*self._steps.green, *self._deployment.registries])
         ):
             async with injector.kill_processes(blue), injector.wipe_disks(gateways):
                 pass

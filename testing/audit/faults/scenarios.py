@@ -7,6 +7,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable
 
+from audit.client.registry import Registry
 from audit.cluster.deployment import EPOCH_S, GATEWAY_COUNT, SHARDS_PER_GATEWAY
 from audit.cluster.server import Server
 from audit.context import Context
@@ -17,6 +18,8 @@ _NOTIFICATION_LIMIT_S = 1.0
 _FAILOVER_LIMIT_S = 1.0
 _LEADERSHIP_TRANSFER_GAP_LIMIT_S = 0.5
 _LEADERSHIP_TRANSFER_LIMIT_S = 2.0
+
+_MAX_REGISTRY_GAP_S = 5
 
 
 class Scenarios:
@@ -34,6 +37,7 @@ class Scenarios:
         self._operator_faults = ShuffledCycle(generator, [*common, *disk_losses, injector.isolate_each_server])
         self._gateway_faults = ShuffledCycle(generator, [*common, injector.wipe_disks])
         self._registry_faults = ShuffledCycle(generator, common)
+        self._replica_faults = ShuffledCycle(generator, common)
         self._archive_faults = ShuffledCycle(generator, common)
         self._majority_faults = ShuffledCycle(generator, [*stops, injector.isolate_each_server])
         self._disk_losses = ShuffledCycle(generator, [injector.wipe_disks, injector.restore_disks])
@@ -72,7 +76,7 @@ class Scenarios:
         return self.injector.inject_fault(self._gateway_faults.draw_option(), gateways)
 
     def inject_registry_fault(self) -> contextlib.AbstractAsyncContextManager[None]:
-        return self.injector.inject_fault(self._registry_faults.draw_option(), [self._deployment.registry])
+        return self.injector.inject_fault(self._registry_faults.draw_option(), self._deployment.registries)
 
     async def _prepare_operators(self) -> list[Server]:
         operators = await self.order_operators(self._deployment.operators, self._generator.random() < 0.65)
@@ -258,6 +262,33 @@ class Scenarios:
             await self.hold_fault()
             await self._context.wait_for_acknowledgment("with a faulty registry")
 
+    async def fail_registry_replica(self) -> None:
+        """Transfers resume after any fault of the registry's leader, which is the first replica."""
+        await self._context.wait_until_healthy(self._deployment.registries)
+        async with self._context.require_completion("P8", "the leadership of the registry's first replica"):
+            while not ((status := await self._deployment.registries[0].fetch_status()) and status["isLeader"]):
+                await asyncio.sleep(0.1)
+        survivors = Registry(self._deployment.registry_ports[1:], self._deployment.tls)
+        grant = {"accountId": 0, "walletAmount": 0, "depositAmount": 0}
+        funding = {"requestId": -time.time_ns(), "grants": [grant]}
+        async with self.injector.inject_fault(self._replica_faults.draw_option(), self._deployment.registries[:1]):
+            start_s = time.monotonic()
+            # A replica with a slow disk or a wrong clock remains the leader.
+            requests = [
+                asyncio.create_task(client.fetch_json("fundings", funding))
+                for client in (self._context.registry, survivors)
+            ]
+            async with self._context.require_completion("P8", "a funding with a faulty replica"):
+                await asyncio.wait(requests, return_when=asyncio.FIRST_COMPLETED)
+            gap_s = time.monotonic() - start_s
+            self._history.log_event(f"  the registry confirmed a funding after gap_ms={gap_s * 1000:.0f}")
+            if self._context.checks_timing and gap_s > _MAX_REGISTRY_GAP_S:
+                self._history.report_violation("P8", f"no transfer for gap_s={gap_s:.3f} with a faulty replica")
+            await self.hold_fault()
+        for request in requests:
+            if not request.cancel():
+                request.result()
+
     async def fail_archive(self) -> None:
         """No order waits for the archive, and it returns without a hole."""
         for _ in range(2):
@@ -267,11 +298,11 @@ class Scenarios:
             await self._context.wait_until_healthy([self._deployment.archive])
 
     async def lose_registry_disks(self) -> None:
-        """P12: each copy of the registry's journal in turn is old, and then empty or corrupt."""
-        registry = self._deployment.registry
-        disks = self._generator.sample([registry.machine, self._deployment.mirror_disk], 2)
+        """P12: each replica's disk in turn is old, and then one is empty and one corrupt."""
+        registries = self._deployment.registries
+        disks = [server.machine for server in self._generator.sample(registries, len(registries))]
         for disk in disks:
-            async with self.injector.pause_processes([registry]):
+            async with self.injector.pause_processes(registries):
                 disk.save_disk()
             await asyncio.sleep(EPOCH_S)
             await self._restart_registry_after(disk.restore_disk)
@@ -280,12 +311,13 @@ class Scenarios:
 
     async def _restart_registry_after(self, change_disk: Callable[[], None]) -> None:
         confirmed = await self._context.registry.fetch_json("status")
-        async with self.injector.inject_fault(self.injector.kill_processes, [self._deployment.registry]):
+        async with self.injector.inject_fault(self.injector.kill_processes, self._deployment.registries):
             change_disk()
         async with self._context.require_completion("P12", "an answer of the registry"):
             recovered = await self._context.registry.fetch_json("status")
         if any(recovered[key] < confirmed[key] for key in ("paidTotal", "lastDepositNumber", "latestEpoch")):
             self._history.report_violation("P12", f"the registry answered status={recovered} after {confirmed}")
+        await self._context.wait_until_healthy(self._deployment.registries)
 
     async def fail_every_tier(self) -> None:
         operators = await self._prepare_operators()

@@ -20,6 +20,7 @@ SCENARIO_WEIGHTS = {
     "lose_disk_of_quorum": 1,
     "fail_gateways": 1,
     "fail_registry": 1,
+    "fail_registry_replica": 1,
     "lose_registry_disks": 1,
     "fail_archive": 1,
     "fail_every_tier": 2,

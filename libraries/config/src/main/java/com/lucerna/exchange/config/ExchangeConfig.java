@@ -34,6 +34,10 @@ public record ExchangeConfig(
         gateways = List.copyOf(gateways);
     }
 
+    public ExchangeConfig withRegistry(RegistryConfig config) {
+        return new ExchangeConfig(formatVersion, exchangeId, adminPublicKey, epochLengthMs, config, gateways);
+    }
+
     public GatewayConfig getGateway(int gatewayIndex) {
         if (gatewayIndex < 0 || gatewayIndex >= gateways.size()) {
             throw new UserInputException(
@@ -42,7 +46,7 @@ public record ExchangeConfig(
         return gateways.get(gatewayIndex);
     }
 
-    /** The settlement registry. {@code faucet} lets anyone create test money. */
+    /** The first replica of the settlement registry. {@code faucet} lets anyone create test money. */
     public record RegistryConfig(String host, int port, int statusPort, boolean faucet) {
         public RegistryConfig {
             checkHost(host);

@@ -11,7 +11,7 @@ import java.util.Base64;
 import java.util.Optional;
 
 /**
- * The TLS public keys that certificates of operators, the registry and its mirror must have. The authority can sign a
+ * The TLS public keys that certificates of operators and the registry's replicas must have. The authority can sign a
  * certificate with any subject, but not one with a private key that it never held. A file's name is the subject's common
  * name, and its content is the base64 of the X.509 key. A subject without a file is not pinned.
  */
@@ -27,7 +27,7 @@ public record PinnedKeys(Path directory) {
         return Base64.getEncoder().encodeToString(key.getEncoded());
     }
 
-    /** Pins the key of {@code certificate} if its subject is an operator, the registry or the mirror. */
+    /** Pins the key of {@code certificate} if its subject is an operator or a replica of the registry. */
     public void updatePin(X509Certificate certificate) {
         String commonName = certificate.getSubjectX500Principal().getName().substring("CN=".length());
         if (commonName.matches(NAME_PATTERN)) {

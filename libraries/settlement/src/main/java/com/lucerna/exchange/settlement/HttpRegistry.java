@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.RegistryReplicas;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -14,21 +15,30 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import javax.net.ssl.SSLContext;
 
-/** The client of the registry's HTTP API. It never repeats a request that it has sent. */
+/** The client of the registry's HTTP API. It repeats a request only at another leader. */
 public final class HttpRegistry implements Registry, AutoCloseable {
-    private final JsonHttpClient client;
+    private final FailoverClient client;
     private String receiptsPath = "receipts";
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public HttpRegistry(URI baseUri, SSLContext sslContext) {
-        client = new JsonHttpClient(baseUri, sslContext);
+        this(List.of(baseUri), sslContext);
+    }
+
+    /** Creates a client that finds the leader among the replicas at {@code baseUris}. */
+    public HttpRegistry(List<URI> baseUris, SSLContext sslContext) {
+        client = new FailoverClient(baseUris, sslContext);
+    }
+
+    private static List<URI> listUris(Deployment deployment) {
+        return RegistryReplicas.listReplicas(deployment).stream()
+                .map(RegistryReplicas.Replica::createUri)
+                .toList();
     }
 
     /** Creates a client that presents the certificate of a server or the administrator, as large requests require. */
     public static HttpRegistry createClient(Deployment deployment, String nodeName) {
-        return new HttpRegistry(
-                deployment.exchange().registry().createUri("https"),
-                RegistryTls.createClientContext(deployment, nodeName, RegistryTls.REGISTRY_SUBJECT));
+        return new HttpRegistry(listUris(deployment), RegistryTls.createClientContext(deployment, nodeName));
     }
 
     /** Creates an operator's client, which states its history id with each receipt. An earlier registry ignores that. */
@@ -41,9 +51,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     /** Creates an anonymous client. Like the other, it requires the key that {@code deployment} pins for the registry. */
     public static HttpRegistry createClient(Deployment deployment) {
-        return new HttpRegistry(
-                deployment.exchange().registry().createUri("https"),
-                RegistryTls.createClientContext(deployment, RegistryTls.REGISTRY_SUBJECT));
+        return new HttpRegistry(listUris(deployment), RegistryTls.createClientContext(deployment));
     }
 
     @Override
@@ -126,35 +134,13 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public DepositReceipt.Page getDepositReceipts(long afterNumber) {
-        return client.getResource("depositreceipts?after=" + afterNumber, DepositReceipt.Page.class);
+    public JournalPage getJournalPage(long afterCount, long lastCount) {
+        return client.getResource("journalpages/" + lastCount + "?after=" + afterCount, JournalPage.class);
     }
 
     @Override
-    public DepositReceipt.Page getWalletTotals(long checkpointedNumber, long afterAccountId) {
-        return client.getResource(
-                "wallettotals/" + checkpointedNumber + "?after=" + afterAccountId, DepositReceipt.Page.class);
-    }
-
-    @Override
-    public DepositReceipt.Page getFundings(long checkpointedNumber, long afterNumber) {
-        return client.getResource(
-                "fundings/" + checkpointedNumber + "?after=" + afterNumber, DepositReceipt.Page.class);
-    }
-
-    @Override
-    public DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt) {
-        return client.postResource("depositreceipts", receipt, DepositReceipt.Acknowledgment.class);
-    }
-
-    @Override
-    public ClusterReceipt getClusterReceipt() {
-        return client.getResource("clusterreceipts", ClusterReceipt.class);
-    }
-
-    @Override
-    public void postClusterReceipt(ClusterReceipt receipt) {
-        client.postResource("clusterreceipts", receipt, Map.class);
+    public long restoreJournal(List<JournalPage> pages) {
+        return client.postResource("journalpages", pages, Long.class);
     }
 
     @Override
@@ -167,9 +153,14 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return findResource("keychanges", KeyChanges.class).orElse(KeyChanges.NONE);
     }
 
-    /** Declares that the running registry's journal is complete. The client needs the registry's own certificate. */
+    /** Declares that the running registry's journal is complete. The client needs a replica's certificate. */
     public void confirmJournal() {
         client.postResource("confirmations", Map.of(), Map.class);
+    }
+
+    /** Lets the registry go on without its lost entries, and returns the lines of a report. The client needs a replica's certificate. */
+    public List<String> acceptLoss(CreditedDeposits credited) {
+        return List.of(client.postResource("losses", credited, String[].class));
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -18,7 +19,7 @@ import javax.net.ssl.SSLSessionContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** Sends JSON requests to the registry or its mirror. It never repeats a request that it has sent. */
+/** Sends JSON requests to one replica of the registry. It never repeats a request that it has sent. */
 public final class JsonHttpClient implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_CONNECT_ATTEMPT_COUNT = 4;
@@ -82,6 +83,16 @@ public final class JsonHttpClient implements AutoCloseable {
             if (discardIfRevoked(certificate)) {
                 throw new SSLException("the certificate is revoked: subject=" + certificate.getSubjectX500Principal());
             }
+        }
+    }
+
+    /** Returns whether the replica answers, and a majority confirms that it is the leader. */
+    public boolean isLeader() {
+        try {
+            getResource("leader", Map.class);
+            return true;
+        } catch (RegistryException _) {
+            return false;
         }
     }
 

@@ -67,28 +67,11 @@ public interface Registry {
     /** Returns the present receipt. If {@code earlier} proves that entries are lost, the registry stops answering. */
     JournalReceipt renewReceipt(JournalReceipt earlier);
 
-    /** Returns receipts for a page of the deposits after {@code afterNumber} that no registered checkpoint covers. */
-    DepositReceipt.Page getDepositReceipts(long afterNumber);
+    /** Returns a page of the journal's entries in ({@code afterCount}, {@code lastCount}]. Over HTTP it needs an operator's certificate. */
+    JournalPage getJournalPage(long afterCount, long lastCount);
 
-    /**
-     * Returns receipts without entries, with the totals of the next wallets after {@code afterAccountId} up to at least deposit
-     * {@code checkpointedNumber}. Over HTTP it needs an operator's certificate.
-     */
-    DepositReceipt.Page getWalletTotals(long checkpointedNumber, long afterAccountId);
-
-    /**
-     * Returns receipts without entries, with the next fundings that ended after deposit {@code afterNumber}, up to at least deposit
-     * {@code checkpointedNumber}. Over HTTP it needs an operator's certificate.
-     */
-    DepositReceipt.Page getFundings(long checkpointedNumber, long afterNumber);
-
-    /** Presents a receipt. If the registry lacks its deposits, it restores them when the administrator accepts the loss. */
-    DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt);
-
-    ClusterReceipt getClusterReceipt();
-
-    /** Presents a receipt. If the registry lacks its upgrades, it restores them when the administrator accepts the loss. */
-    void postClusterReceipt(ClusterReceipt receipt);
+    /** Appends the lost entries in {@code pages} that continue the journal, and returns its number of entries. */
+    long restoreJournal(List<JournalPage> pages);
 
     /** Adds to the record of API keys. Over HTTP it needs an operator's certificate. */
     void postKeyChanges(KeyChanges changes);

@@ -2,6 +2,7 @@ package com.lucerna.exchange.settlement;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
@@ -15,17 +16,18 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.IntStream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /** The TLS settings of the registry's clients. They accept only a registry's certificate from the exchange's authority. */
 public final class RegistryTls {
-    public static final String REGISTRY_SUBJECT = "CN=registry-0-0";
-    public static final String MIRROR_SUBJECT = "CN=registry-0-1";
 
     private static final char[] NO_PASSWORD = {};
 
@@ -47,25 +49,45 @@ public final class RegistryTls {
 
     /** Returns the context of an anonymous client. All files are in PEM encoding. */
     public static SSLContext createClientContext(Path authorityFile) {
-        return createContext(AuthorityTrustManager.load(authorityFile), REGISTRY_SUBJECT, new KeyManager[0]);
+        return createContext(
+                AuthorityTrustManager.load(authorityFile),
+                listSubjects(RegistryReplicas.REPLICATED_COUNT),
+                new KeyManager[0]);
     }
 
     /** Returns the context of a client that presents a certificate. */
     public static SSLContext createClientContext(Path authorityFile, Path certificateFile, Path keyFile) {
         return createContext(
-                AuthorityTrustManager.load(authorityFile), REGISTRY_SUBJECT, loadKeyManagers(certificateFile, keyFile));
+                AuthorityTrustManager.load(authorityFile),
+                listSubjects(RegistryReplicas.REPLICATED_COUNT),
+                loadKeyManagers(certificateFile, keyFile));
+    }
+
+    /** Returns the subjects of the certificates of the first {@code replicaCount} replicas. */
+    public static List<X500Principal> listSubjects(int replicaCount) {
+        return IntStream.range(0, replicaCount)
+                .mapToObj(id -> new X500Principal("CN=registry-0-" + id))
+                .toList();
+    }
+
+    /** Returns the context of an anonymous client of the replicas in {@code deployment}. */
+    public static SSLContext createClientContext(Deployment deployment) {
+        return createContext(
+                AuthorityTrustManager.load(deployment),
+                listSubjects(RegistryReplicas.listReplicas(deployment).size()),
+                new KeyManager[0]);
     }
 
     /** Returns the context of an anonymous client of the server whose certificate has {@code serverSubject}. */
-    public static SSLContext createClientContext(Deployment deployment, String serverSubject) {
-        return createContext(AuthorityTrustManager.load(deployment), serverSubject, new KeyManager[0]);
+    public static SSLContext createClientContext(Deployment deployment, X500Principal serverSubject) {
+        return createContext(AuthorityTrustManager.load(deployment), List.of(serverSubject), new KeyManager[0]);
     }
 
-    /** Returns the context in which {@code nodeName} connects to the server whose certificate has {@code serverSubject}. */
-    public static SSLContext createClientContext(Deployment deployment, String nodeName, String serverSubject) {
+    /** Returns the context in which {@code nodeName} connects to the replicas in {@code deployment}. */
+    public static SSLContext createClientContext(Deployment deployment, String nodeName) {
         return createContext(
                 AuthorityTrustManager.load(deployment),
-                serverSubject,
+                listSubjects(RegistryReplicas.listReplicas(deployment).size()),
                 loadKeyManagers(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName)));
     }
 
@@ -86,9 +108,9 @@ public final class RegistryTls {
     }
 
     private static SSLContext createContext(
-            AuthorityTrustManager authority, String serverSubject, KeyManager[] keyManagers) {
+            AuthorityTrustManager authority, List<X500Principal> serverSubjects, KeyManager[] keyManagers) {
         try {
-            var trustManager = new RegistryTrustManager(authority, serverSubject);
+            var trustManager = new RegistryTrustManager(authority, serverSubjects);
             SSLContext context = SSLContext.getInstance("TLSv1.3");
             context.init(keyManagers, new TrustManager[] {trustManager}, null);
             REVOCATIONS_BY_CONTEXT.put(context, authority.getRevocations());

@@ -3,7 +3,10 @@ package com.lucerna.exchange.settlement;
 /** The registry gave no answer. The request may have taken effect, and is safe to repeat. */
 public final class RegistryUnavailableException extends RegistryException {
     /** The cause that a registry gives while a receipt proves that it has lost entries. */
-    public static final String LOST_ENTRIES = "both copies of the journal lack confirmed entries";
+    public static final String LOST_ENTRIES = "the journal lacks confirmed entries";
+
+    /** The cause that a replica gives if another may be the leader. */
+    public static final String NOT_LEADER = "this replica is not the leader";
 
     private static final long serialVersionUID = 1L;
 

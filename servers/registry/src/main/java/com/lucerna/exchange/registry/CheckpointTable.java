@@ -147,6 +147,13 @@ final class CheckpointTable {
 
     /** A late checkpoint may be older than any operator's history, so it must pay nothing beyond the latest one. */
     private void checkCoveredByLatest(List<WithdrawalLeaf> leaves) {
+        if (!tables.hasAttachment()) {
+            // After a refusal, an operator goes on to post its later checkpoints.
+            throw new RegistryRefusalException(
+                    RefusalCode.UNKNOWN_CHECKPOINT,
+                    "the leaves of epoch=" + getLatestEpoch()
+                            + " were lost, so an earlier epoch waits for the next checkpoint");
+        }
         Checkpoint latest = findCheckpoint(getLatestEpoch()).orElseThrow().checkpoint();
         List<WithdrawalLeaf> latestLeaves =
                 loadTree(latest.withdrawalRoot()).getLeaves().asList();

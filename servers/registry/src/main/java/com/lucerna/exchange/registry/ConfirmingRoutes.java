@@ -1,9 +1,9 @@
 package com.lucerna.exchange.registry;
 
+import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
-import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.CertificateSubjects;
 import com.lucerna.exchange.transport.PeerIdentity;
@@ -19,7 +19,7 @@ import javax.security.auth.x500.X500Principal;
  * changes, and the second releases the responses to transfers.
  */
 final class ConfirmingRoutes implements Routes {
-    private static final String ANONYMOUS_SOURCE = "anonymous";
+    static final String ANONYMOUS_SOURCE = "anonymous";
 
     private final SqliteRegistry registry;
     private final JournalConfirmation confirmation;
@@ -45,14 +45,23 @@ final class ConfirmingRoutes implements Routes {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // RequestHandler answers when a returned future completes.
     public Object handleRequest(Object source, String method, URI uri, InputStream body) {
-        Optional<PeerIdentity> operator = findOperator(source);
+        Optional<PeerIdentity> operator = findPeer(source, PeerIdentity.Role.OPERATOR);
         switch (RegistryRoutes.formatRoute(method, RegistryRoutes.matchPath(uri))) {
             case "POST receipts" -> {
                 operator.ifPresent(identity -> histories.addReceiptRequest(identity, uri));
                 return renewReceipt(operator, RegistryRoutes.parseJson(body, JournalReceipt.class));
             }
             case "POST confirmations" -> {
-                confirmJournal(source);
+                checkRole(source, PeerIdentity.Role.REGISTRY);
+                confirmation.confirmByAdministrator();
+                quorum.waiveReceipts();
+                return Map.of();
+            }
+            case "POST losses" -> {
+                checkRole(source, PeerIdentity.Role.REGISTRY);
+                return registry.acceptLoss(RegistryRoutes.parseJson(body, CreditedDeposits.class));
+            }
+            case "GET leader" -> {
                 return Map.of();
             }
             case "GET clusters" ->
@@ -75,9 +84,9 @@ final class ConfirmingRoutes implements Routes {
             }
             case "POST approvals", "POST announcements" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
-            case "GET wallettotals/{id}", "GET fundings/{id}" -> checkOperator(source);
+            case "GET journalpages/{id}" -> checkRole(source, PeerIdentity.Role.OPERATOR);
             case "POST keychanges" -> {
-                checkOperator(source);
+                checkRole(source, PeerIdentity.Role.OPERATOR);
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, false);
             }
             default -> {}
@@ -88,6 +97,10 @@ final class ConfirmingRoutes implements Routes {
     /** A write can wait for the operators' receipts, or behind writes that do. So a source's other requests have their own queue. */
     @Override
     public Object selectQueue(Object source, String method, String uri) {
+        return getQueueKey(source, method, uri);
+    }
+
+    static Object getQueueKey(Object source, String method, String uri) {
         boolean isReadOnly = method.equals("GET") || uri.startsWith("/v1/receipts");
         return isReadOnly ? new ReadQueue(source) : source;
     }
@@ -114,27 +127,17 @@ final class ConfirmingRoutes implements Routes {
         return current;
     }
 
-    private void confirmJournal(Object source) {
-        if (!(source instanceof X500Principal subject && subject.getName().equals(RegistryTls.REGISTRY_SUBJECT))) {
+    static void checkRole(Object source, PeerIdentity.Role role) {
+        if (findPeer(source, role).isEmpty()) {
             throw new RegistryRefusalException(
-                    RefusalCode.UNAUTHORIZED, "source=" + source + " lacks the registry's certificate");
-        }
-        confirmation.confirmByAdministrator();
-        quorum.waiveReceipts();
-    }
-
-    private static void checkOperator(Object source) {
-        if (findOperator(source).isEmpty()) {
-            throw new RegistryRefusalException(
-                    RefusalCode.UNAUTHORIZED, "source=" + source + " lacks an operator's certificate");
+                    RefusalCode.UNAUTHORIZED, "source=" + source + " lacks a certificate with role=" + role);
         }
     }
 
-    private static Optional<PeerIdentity> findOperator(Object source) {
+    static Optional<PeerIdentity> findPeer(Object source, PeerIdentity.Role role) {
         try {
             return source instanceof X500Principal subject
-                    ? Optional.of(CertificateSubjects.parseSubject(subject))
-                            .filter(identity -> identity.role() == PeerIdentity.Role.OPERATOR)
+                    ? Optional.of(CertificateSubjects.parseSubject(subject)).filter(identity -> identity.role() == role)
                     : Optional.empty();
         } catch (SSLException _) {
             return Optional.empty();

@@ -2,16 +2,17 @@ package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.registry.journal.JournaledTables;
-import com.lucerna.exchange.settlement.DepositReceipt.Funding;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
 
-/** The executed fundings by request id, including those that an accepted loss has restored. The caller holds a transaction. */
+/** The executed fundings by request id, including those that an earlier release restored without their wallet amounts. The caller holds a transaction. */
 record FundingTable(JournaledTables tables) {
+    /** {@code requestDigest} is the SHA-256 of the request's message, or zero if its deposits after {@code lastDepositNumber} were lost. */
+    record Funding(long requestId, Digest requestDigest, long lastDepositNumber) {}
+
     /** Returns the earlier execution of a request. It throws if that had different grants, or was restored only in part. */
     Optional<Funding> findExecution(long requestId, Digest requestDigest) {
         Optional<Funding> earlier = findFunding(requestId);
@@ -26,23 +27,8 @@ record FundingTable(JournaledTables tables) {
         return earlier;
     }
 
-    boolean hasCompleteFunding(long requestId) {
-        return findFunding(requestId).filter(FundingTable::isComplete).isPresent();
-    }
-
     void putFunding(Funding funding) {
         tables.putRow("fundings", funding.requestId(), funding.requestDigest().toString(), funding.lastDepositNumber());
-    }
-
-    /** Records a lost funding whose deposits up to {@code restoredNumber} are restored or credited. Its wallet amounts are unpaid. */
-    void restoreFunding(Funding funding, long restoredNumber) {
-        if (!hasCompleteFunding(funding.requestId())) {
-            putFunding(
-                    funding.lastDepositNumber() <= restoredNumber
-                            ? funding
-                            : new Funding(funding.requestId(), Digest.ZERO, restoredNumber));
-            tables.putRow("restored_fundings", funding.requestId(), 0);
-        }
     }
 
     boolean hasUnpaidWallets(long requestId) {
@@ -52,35 +38,6 @@ record FundingTable(JournaledTables tables) {
 
     void markWalletsPaid(long requestId) {
         tables.putRow("restored_fundings", requestId, 1);
-    }
-
-    /** Returns the first deposit number from {@code number} on at which a funding ended, or {@code number} if there is none. */
-    long findEndNumber(long number) {
-        return tables.queryLong(
-                "SELECT coalesce(min(last_deposit_number), ?1) FROM fundings WHERE last_deposit_number >= ?1", number);
-    }
-
-    /**
-     * Returns the first {@code limit} fundings whose last deposit is in ({@code afterNumber}, {@code lastNumber}]. Of those that ended
-     * at one number, only the first can have deposits.
-     */
-    private List<Funding> listFundingsWithDeposits(long afterNumber, long lastNumber, int limit) {
-        return tables.queryRows(FundingTable::mapFunding, """
-                SELECT fundings.*, min(fundings.rowid) FROM fundings CROSS JOIN deposits ON number = last_deposit_number
-                WHERE last_deposit_number > ? AND last_deposit_number <= ? AND deposits.request_id IS NULL
-                GROUP BY last_deposit_number ORDER BY last_deposit_number LIMIT ?""", afterNumber, lastNumber, limit);
-    }
-
-    /** Also returns the others that ended at the same numbers, because a database of version 1 has not kept their order. */
-    List<Funding> listFundings(long afterNumber, long lastNumber, int limit) {
-        return listFundingsWithDeposits(afterNumber, lastNumber, limit).stream()
-                .flatMap(first -> tables
-                        .queryRows(
-                                FundingTable::mapFunding,
-                                "SELECT * FROM fundings WHERE last_deposit_number = ? ORDER BY rowid",
-                                first.lastDepositNumber())
-                        .stream())
-                .toList();
     }
 
     private Optional<Funding> findFunding(long requestId) {

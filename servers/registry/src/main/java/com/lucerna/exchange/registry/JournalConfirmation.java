@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when the journal that the registry started with is known to be complete. Both of its copies may be old, so only the
+ * Decides when the journal that a leader started with is known to be complete. Every replica may be old, so only the
  * operators' evidence or the administrator ends that check. The clock only limits waits and delays the alarm. Thread-safe.
  */
 final class JournalConfirmation {
@@ -216,11 +216,10 @@ final class JournalConfirmation {
                 .max(Long::compare)
                 .filter(cursor -> cursor > lastNumber)
                 .map(
-                        cursor ->
-                                "both copies of the journal lack confirmed entries: the exchange has credited depositCursor="
-                                        + cursor
-                                        + ", but they end at lastDepositNumber=" + lastNumber
-                                        + ". Put back a newer copy, or start the other operators and follow the runbook 'Registry has lost entries'");
+                        cursor -> "the journal lacks confirmed entries: the exchange has credited depositCursor="
+                                + cursor
+                                + ", but it ends at lastDepositNumber=" + lastNumber
+                                + ". Put back a newer copy, or start the other operators and follow the runbook 'Registry has lost entries'");
     }
 
     private synchronized String describeMissingEvidence() {
@@ -234,7 +233,7 @@ final class JournalConfirmation {
                                 .toList();
         return describeLostDeposits()
                 .orElse(
-                        "the registry's journal is not confirmed since its start: " + missingEvidence
+                        "the registry's journal is not confirmed since its leader started: " + missingEvidence
                                 + ". Start the operators, or run 'lucerna registry --confirm-journal' if the registry's disks are not old");
     }
 }

@@ -10,7 +10,6 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.Deposit;
-import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -79,15 +78,6 @@ final class Ledger {
                 limit);
     }
 
-    List<DepositReceipt.Entry> getReceiptEntries(long afterNumber, int limit) {
-        return tables.queryRows(
-                row -> new DepositReceipt.Entry(
-                        row.getInt(1), row.getLong(2), row.getObject(3) != null, row.getLong(3)),
-                "SELECT account_id, amount, request_id FROM deposits WHERE number > ? ORDER BY number LIMIT ?",
-                afterNumber,
-                limit);
-    }
-
     Wallet getWallet(int accountId) {
         checkRange("accountId", accountId, 0, MAX_ACCOUNT_ID);
         return tables.findRow(
@@ -102,11 +92,11 @@ final class Ledger {
         byte[] message = request.encodeMessage(genesis.exchangeId());
         authorizeFunding(request.signature(), message);
         Digest requestDigest = Digest.computeSha256(message);
-        Optional<DepositReceipt.Funding> earlier = fundings.findExecution(request.requestId(), requestDigest);
+        Optional<FundingTable.Funding> earlier = fundings.findExecution(request.requestId(), requestDigest);
         if (earlier.isEmpty()) {
             applyGrants(request.grants());
 
-            fundings.putFunding(new DepositReceipt.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
+            fundings.putFunding(new FundingTable.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
             return new FundingReceipt(getLastDepositNumber());
         }
         if (fundings.hasUnpaidWallets(request.requestId())) {
@@ -152,23 +142,6 @@ final class Ledger {
     }
 
     /**
-     * Appends a lost deposit, and returns the amount that its wallet paid. The remainder came from a lost funding or claim. It is
-     * minted as a debt of the wallet, which the repetition of that payment settles.
-     */
-    long restoreDeposit(DepositReceipt.Entry entry) {
-        long debitedAmount = entry.isFromWallet() ? debitWallet(entry.accountId(), entry.amount()) : 0;
-        if (debitedAmount < entry.amount()) {
-            putTotals(addWithinLimit("mintedTotal", getMintedTotal(), entry.amount() - debitedAmount), getPaidTotal());
-        }
-        long lastNumber = getLastDepositNumber();
-        insertDeposit(
-                new Deposit(lastNumber + 1, entry.accountId(), entry.amount()),
-                getDepositedTotal(lastNumber),
-                entry.isFromWallet() ? entry.requestId() : null);
-        return debitedAmount;
-    }
-
-    /**
      * Fills the numbers of lost deposits with deposits to the insurance fund that have the same sum. The engine ignores those
      * that it has credited, and the vault covers them again. The first has all but one unit for each of the others.
      */
@@ -180,25 +153,6 @@ final class Ledger {
                     List.of(new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, Math.max(1, missingTotal - (missingCount - 1)))));
             applyGrants(Collections.nCopies(missingCount - 1, new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, 1)));
         }
-    }
-
-    /** Debits a wallet for deposits that {@link #replaceLostDeposits} has minted again, and returns the amount that it paid. */
-    long debitReplacedDeposits(int accountId, long amount) {
-        long debitedAmount = debitWallet(accountId, amount);
-        putTotals(getMintedTotal() - debitedAmount, getPaidTotal());
-        return debitedAmount;
-    }
-
-    /** Returns the part of {@code amount} that the balance covers. The remainder becomes a debt. */
-    private long debitWallet(int accountId, long amount) {
-        long debitedAmount = Math.min(amount, getWallet(accountId).balance());
-        if (debitedAmount > 0) {
-            adjustWallet(accountId, -debitedAmount, 0);
-        }
-        if (debitedAmount < amount) {
-            tables.putRow("wallet_debts", accountId, getWalletDebt(accountId) + amount - debitedAmount);
-        }
-        return debitedAmount;
     }
 
     /** Pays what a proven {@code leaf} covers beyond the account's earlier payments. */
@@ -258,7 +212,8 @@ final class Ledger {
         return depositedTotal;
     }
 
-    long getWalletDebt(int accountId) {
+    /** Only an earlier release creates debts, when it restores a deposit that the wallet does not cover. */
+    private long getWalletDebt(int accountId) {
         return tables.queryLong("SELECT amount FROM wallet_debts WHERE account_id = ?", accountId);
     }
 

@@ -4,6 +4,7 @@ import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -24,8 +25,8 @@ public record RegistryGenesis(
         boolean isFaucetEnabled) {
     private static final int INITIAL_GENERATION = 1;
 
-    public static RegistryGenesis loadGenesis(Deployment deployment) {
-        Path secretFile = DeploymentIdentities.getWalletSecretFile(deployment, Deployment.REGISTRY_NAME);
+    public static RegistryGenesis loadGenesis(Deployment deployment, int replicaId) {
+        Path secretFile = DeploymentIdentities.getWalletSecretFile(deployment, RegistryReplicas.getNodeName(replicaId));
         return new RegistryGenesis(
                 deployment.exchange().exchangeId(),
                 VerifyingKey.fromString(deployment.exchange().adminPublicKey()),

@@ -5,10 +5,9 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
-import com.lucerna.exchange.settlement.ClusterReceipt;
-import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -17,6 +16,7 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -64,20 +64,9 @@ final class RegistryRoutes implements Routes {
             case "POST claims" -> registry.claimWithdrawal(parseJson(body, WithdrawalProof.class));
             case "POST fundings" -> registry.fundAccounts(parseJson(body, FundingRequest.class));
             case "POST receipts" -> registry.renewReceipt(parseJson(body, JournalReceipt.class));
-            case "GET depositreceipts" ->
-                registry.getDepositReceipts(parsePage(uri).after());
-            case "GET wallettotals/{id}" ->
-                registry.getWalletTotals(
-                        parseLong("number", path.group(2)), parsePage(uri).after());
-            case "GET fundings/{id}" ->
-                registry.getFundings(
-                        parseLong("number", path.group(2)), parsePage(uri).after());
-            case "POST depositreceipts" -> registry.postDepositReceipt(parseJson(body, DepositReceipt.class));
-            case "GET clusterreceipts" -> registry.getClusterReceipt();
-            case "POST clusterreceipts" -> {
-                registry.postClusterReceipt(parseJson(body, ClusterReceipt.class));
-                yield Map.of();
-            }
+            case "GET journalpages/{id}" ->
+                registry.getJournalPage(parsePage(uri).after(), parseLong("lastCount", path.group(2)));
+            case "POST journalpages" -> registry.restoreJournal(List.of(parseJson(body, JournalPage[].class)));
             case "GET keychanges" -> registry.getKeyChanges();
             case "POST keychanges" -> {
                 registry.postKeyChanges(parseJson(body, KeyChanges.class));

@@ -3,7 +3,6 @@ package com.lucerna.exchange.registry;
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.transport.netty.EventLoops;
@@ -31,16 +30,7 @@ public final class RegistryServer implements AutoCloseable {
     private final InetSocketAddress boundAddress;
 
     public RegistryServer(StoredRegistry stored, InetSocketAddress address, SslContext tls) {
-        this(
-                new ConfirmingRoutes(stored.getRegistry(), stored.getConfirmation(), stored.getQuorum()),
-                address,
-                tls,
-                new UploadBudget());
-    }
-
-    /** Serves the mirror's copy of the journal instead. */
-    public RegistryServer(Journal journal, InetSocketAddress address, SslContext tls) {
-        this(new MirrorRoutes(journal), address, tls, new UploadBudget());
+        this(new ReplicaRoutes(stored), address, tls, new UploadBudget());
     }
 
     RegistryServer(Routes routes, InetSocketAddress address, SslContext tls, UploadBudget uploads) {

@@ -1,25 +1,28 @@
 package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.CanonicalReader;
+import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.LeafPages;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.registry.journal.Journal;
+import com.lucerna.exchange.registry.journal.JournalEntry;
+import com.lucerna.exchange.registry.journal.JournalHead;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.ClusterHistory;
-import com.lucerna.exchange.settlement.ClusterReceipt;
+import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
-import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.Registry;
@@ -30,7 +33,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,12 +52,15 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     private final KeyTable keys;
     private final Receipts receipts;
-    private final DepositReceipts depositReceipts;
-    private final ClusterReceipts clusterReceipts;
+    private final Journal journal;
     private volatile boolean hasCaughtUp;
 
+    /** False while the journal lacks its first entries, which put the totals. */
+    private volatile boolean hasTotals;
+
     /** Creates a registry that answers nothing until {@link #catchUp} has succeeded. */
-    public SqliteRegistry(MirroredJournal journal, RegistryGenesis genesis) {
+    public SqliteRegistry(Journal journal, RegistryGenesis genesis) {
+        this.journal = journal;
         this.genesis = genesis;
         tables = new JournaledTables(journal, genesis.exchangeId(), readSchema());
         var fundings = new FundingTable(tables);
@@ -66,46 +71,50 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         accountIdLimit = new AccountIdLimit(tables, clusters, checkpoints);
         keys = new KeyTable(tables);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
-        clusterReceipts = new ClusterReceipts(clusters, receipts, genesis.walletMasterSecret());
-        depositReceipts = new DepositReceipts(
-                ledger,
-                fundings,
-                walletRequests,
-                new WalletTotals(tables, walletRequests),
-                genesis.walletMasterSecret());
     }
 
     /** Creates a registry that loses its contents when it is closed, for tests. */
     public static SqliteRegistry createInMemory(RegistryGenesis genesis) {
-        var registry = new SqliteRegistry(
-                new MirroredJournal(new MemoryJournal(genesis.exchangeId()), new MemoryJournal(genesis.exchangeId())),
-                genesis);
+        var registry = new SqliteRegistry(new MemoryJournal(genesis.exchangeId()), genesis);
         registry.catchUp();
         return registry;
     }
 
-    /** Repairs and applies the journal. If both of its copies are empty at the first call, the exchange is new. */
+    /** Applies the journal. If that is empty, the exchange is new. */
     public void catchUp() {
+        tables.catchUp();
+        if (tables.isEmpty()) {
+            tables.computeInTransaction(() -> {
+                ledger.putTotals(0, 0);
+                clusters.insertInitialCluster();
+                return true;
+            });
+        }
         catchUp(JournalReceipt.NONE);
     }
 
-    /** Also checks {@code savedReceipt} before the first answer. */
+    /** Applies the journal, and checks {@code savedReceipt} before the first answer. An empty journal has lost its entries. */
     synchronized void catchUp(JournalReceipt savedReceipt) {
         tables.catchUp();
-        if (!hasCaughtUp) {
-            if (!tables.computeInTransaction(() -> initializeTables(savedReceipt))) {
-                throw new UserInputException("the journal holds only part of a migrated database; migrate that again");
-            }
+        if (!hasTotals) {
+            hasTotals = tables.computeReadOnly(() -> {
+                receipts.checkReceipt(savedReceipt);
+                return ledger.hasTotals();
+            });
             hasCaughtUp = true;
         }
     }
 
-    /** Returns whether the registry has caught up, has lost nothing, and both copies of its journal accept entries. */
+    /** Returns whether the registry has caught up, has lost nothing, and its journal accepts entries. */
     public boolean isHealthy() {
-        return hasCaughtUp && tables.isWritable() && findLostReceipt().isEmpty();
+        return hasTotals && tables.isWritable() && findLostReceipt().isEmpty();
     }
 
-    /** Returns a receipt for entries that both copies lack. While there is one, the registry answers nothing. */
+    boolean lacksFirstEntries() {
+        return hasCaughtUp && !hasTotals;
+    }
+
+    /** Returns a receipt for entries that the journal lacks. While there is one, the registry answers nothing. */
     public Optional<JournalReceipt> findLostReceipt() {
         return receipts.hasSeenLoss() ? tables.computeReadOnly(receipts::findLostReceipt) : Optional.empty();
     }
@@ -114,89 +123,43 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return tables.getEntryCount();
     }
 
-    List<DepositReceipt> listLostDeposits() {
-        return depositReceipts.hasLostReceipts()
-                ? tables.computeReadOnly(depositReceipts::listLostReceipts)
-                : List.of();
-    }
-
-    /** Lets the registry go on without the entries of {@link #findLostReceipt}, and returns the lines of a report. */
-    public List<String> acceptLoss() {
-        return acceptLoss(0, 0);
-    }
-
-    /** Also covers the deposits that the exchange has credited up to {@code depositCursor}, whose sum is {@code creditedTotal}. */
-    public List<String> acceptLoss(long depositCursor, long creditedTotal) {
-        return tables.computeInTransaction(() -> {
-            JournalReceipt receipt = receipts.findLostReceipt().orElse(JournalReceipt.NONE);
-            long lastNumber = ledger.getLastDepositNumber();
-            long missingCount = depositCursor - lastNumber;
-            if (missingCount <= 0 && receipt.equals(JournalReceipt.NONE)) {
-                throw new UserInputException("no receipt shows that the registry has lost entries");
-            }
-            if (missingCount > 0
-                    && (missingCount > Integer.MAX_VALUE
-                            || creditedTotal - ledger.getDepositedTotal(lastNumber) < missingCount)) {
-                throw new UserInputException("depositCursor=" + depositCursor + " and depositedTotal=" + creditedTotal
-                        + " units do not continue the registry's lastDepositNumber=" + lastNumber
-                        + " and depositedTotal=" + ledger.getDepositedTotal(lastNumber));
-            }
-            List<String> report = new ArrayList<>(
-                    depositCursor > receipt.lastDepositNumber()
-                            ? depositReceipts.restoreDeposits(depositCursor, creditedTotal)
-                            : depositReceipts.restoreDeposits(receipt.lastDepositNumber(), receipt.depositedTotal()));
-            report.addAll(clusterReceipts.restoreClusters());
-            report.add(
-                    "Other changes of wallets after entry_count=" + tables.getEntryCount()
-                            + " are lost: repeat the later fundings of wallets and the later claims. They settle a wallet_debt first.");
-            receipts.acceptLoss(receipt);
-            return report;
-        });
-    }
-
-    @Override
-    public DepositReceipt.Page getDepositReceipts(long afterNumber) {
-        return computeReadOnly(() -> {
-            long checkpointedNumber = checkpoints
-                    .findCheckpoint(checkpoints.getLatestEpoch())
-                    .map(certificate -> certificate.checkpoint().depositCursor())
-                    .orElse(0L);
-            return new DepositReceipt.Page(
-                    checkpointedNumber, depositReceipts.createReceipts(Math.max(afterNumber, checkpointedNumber)));
-        });
-    }
-
-    @Override
-    public DepositReceipt.Page getWalletTotals(long checkpointedNumber, long afterAccountId) {
-        return computeReadOnly(() -> depositReceipts.createTotalsPage(checkpointedNumber, afterAccountId));
-    }
-
-    @Override
-    public DepositReceipt.Page getFundings(long checkpointedNumber, long afterNumber) {
-        return computeReadOnly(() -> depositReceipts.createFundingsPage(checkpointedNumber, afterNumber));
-    }
-
-    @Override
-    public DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt) {
+    /**
+     * Lets the registry go on without the entries of {@link #findLostReceipt} and the {@code credited} deposits, and returns the lines
+     * of a report. An interrupted call can be repeated.
+     */
+    public List<String> acceptLoss(CreditedDeposits credited) {
         checkCaughtUp();
-        return tables.computeReadOnly(() -> {
-            depositReceipts.addReceipt(receipt);
-            return new DepositReceipt.Acknowledgment(ledger.getLastDepositNumber());
-        });
+        return new LossAcceptance(tables, ledger, receipts).acceptLoss(credited);
     }
 
     @Override
-    public ClusterReceipt getClusterReceipt() {
-        return computeReadOnly(clusterReceipts::createReceipt);
+    public JournalPage getJournalPage(long afterCount, long lastCount) {
+        RequestChecks.checkRange("lastCount", lastCount, 1, tables.getEntryCount());
+        RequestChecks.checkRange("after", afterCount, 0, lastCount - 1);
+        List<JournalEntry> entries = journal.readEntries(afterCount, /* hasAttachments= */ false).stream()
+                .limit(lastCount - afterCount)
+                .toList();
+        byte[] content =
+                new CanonicalWriter().writeList(entries, JournalEntry::writeTo).toBytes();
+        JournalHead head = entries.getLast().computeHead();
+        return new JournalPage(
+                entries.getFirst().previousHead().getHashPrefix(),
+                head.entryCount(),
+                head.getHashPrefix(),
+                content,
+                JournalPage.computeTag(content, genesis.walletMasterSecret()));
     }
 
     @Override
-    public void postClusterReceipt(ClusterReceipt receipt) {
+    public long restoreJournal(List<JournalPage> pages) {
         checkCaughtUp();
-        tables.computeReadOnly(() -> {
-            clusterReceipts.addReceipt(receipt);
-            return true;
-        });
+        if (lacksFirstEntries() || findLostReceipt().isPresent()) {
+            tables.restoreEntries(pages.stream()
+                    .filter(page -> page.verifyTag(genesis.walletMasterSecret()))
+                    .flatMap(page -> new CanonicalReader(page.entries()).readList(JournalEntry::readFrom).stream())
+                    .toList());
+        }
+        return tables.getEntryCount();
     }
 
     @Override
@@ -207,10 +170,6 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     @Override
     public KeyChanges getKeyChanges() {
         return computeReadOnly(keys::getChanges);
-    }
-
-    ClusterReceipt getReturnedClusterReceipt() {
-        return clusterReceipts.getLatestReceipt();
     }
 
     @Override
@@ -328,16 +287,6 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         tables.close();
     }
 
-    /** Returns whether the tables are complete. */
-    private boolean initializeTables(JournalReceipt savedReceipt) {
-        receipts.checkReceipt(savedReceipt);
-        if (tables.isEmpty()) {
-            ledger.putTotals(0, 0);
-            clusters.insertInitialCluster();
-        }
-        return ledger.hasTotals();
-    }
-
     private <T> T computeInTransaction(Supplier<T> body) {
         checkCaughtUp();
         return tables.computeInTransaction(() -> {
@@ -356,12 +305,12 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     private void checkCaughtUp() {
         if (!hasCaughtUp) {
-            throw new RegistryUnavailableException("the registry has not caught up with its mirror yet");
+            throw new RegistryUnavailableException("the registry has not read its journal yet");
         }
     }
 
     private void checkNoLoss() {
-        if (receipts.findLostReceipt().isPresent()) {
+        if (!ledger.hasTotals() || receipts.findLostReceipt().isPresent()) {
             throw new RegistryUnavailableException(RegistryUnavailableException.LOST_ENTRIES);
         }
     }

@@ -1,169 +1,175 @@
 package com.lucerna.exchange.registry;
 
-import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.SecretFiles;
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.registry.journal.FileJournal;
-import com.lucerna.exchange.registry.journal.Journal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.registry.journal.VersionOneDatabase;
-import com.lucerna.exchange.settlement.ClusterReceipt;
-import com.lucerna.exchange.settlement.DepositReceipt;
-import com.lucerna.exchange.settlement.DepositReceiptFile;
+import com.lucerna.exchange.registry.replication.RaftJournal;
+import com.lucerna.exchange.registry.replication.Replication;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.function.Function;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** A {@link SqliteRegistry} on a file and a mirror, with the rules for when two empty copies may start a journal. */
+/** One replica: a {@link SqliteRegistry} on a replicated file, with the rules for when an empty file may start a journal. */
 public final class StoredRegistry implements AutoCloseable {
-    private final Journal local;
-    private final Journal mirror;
-    private final MirroredJournal journal;
+    /** What a leader has learned from the operators. A new term starts without it, because its journal may be older. */
+    private record Leadership(long term, JournalConfirmation confirmation, ReceiptQuorum quorum, Routes routes) {
+        Optional<String> findAlarm() {
+            return confirmation.findAlarm().or(quorum::findAlarm);
+        }
+    }
+
+    private final RegistryGenesis genesis;
+    private final FileJournal local;
+    private final Replication replication;
     private final VersionOneDatabase versionOneDatabase;
     private final Path markerFile;
     private final SqliteRegistry registry;
     private final Path lostReceiptFile;
-    private final DepositReceiptFile lostDepositFile;
-    private final Path lostClusterFile;
-    private ClusterReceipt savedClusters;
-    private final JournalConfirmation confirmation;
-    private final ReceiptQuorum quorum;
-    private final Digest secret;
-    private final Set<Digest> savedDepositTags = new HashSet<>();
-    private JournalReceipt savedReceipt;
-    private boolean hasStarted;
+    private final boolean hasRunBefore;
+    private volatile JournalReceipt savedReceipt;
+    private volatile @Nullable Leadership leadership;
+    private volatile boolean isMigrated;
+    private volatile boolean hasJoined;
+    private boolean isMarked;
 
-    /** Opens no journal yet. {@code markerFile} exists once the registry has run. */
-    public StoredRegistry(Path databaseFile, Journal mirror, Path markerFile, RegistryGenesis genesis) {
-        this.mirror = mirror;
+    /** Opens no journal yet. {@code markerFile} exists once this replica has held an entry. */
+    public StoredRegistry(
+            Path databaseFile,
+            Path markerFile,
+            RegistryGenesis genesis,
+            Function<FileJournal, Replication> replicationFactory) {
+        this.genesis = genesis;
         this.markerFile = markerFile;
+        hasRunBefore = Files.exists(markerFile);
         lostReceiptFile = databaseFile.resolveSibling("lost-receipt.json");
         savedReceipt = JournalReceipt.readFile(lostReceiptFile);
         local = new FileJournal(databaseFile, genesis.exchangeId());
-        journal = new MirroredJournal(local, mirror);
+        replication = replicationFactory.apply(local);
         versionOneDatabase = new VersionOneDatabase(databaseFile, genesis.exchangeId());
-        registry = new SqliteRegistry(journal, genesis);
-        lostDepositFile = new DepositReceiptFile(databaseFile.resolveSibling("lost-deposits.jsonl"));
-        lostClusterFile = databaseFile.resolveSibling("lost-clusters.json");
-        savedClusters = ClusterReceipt.readFile(lostClusterFile);
-        secret = genesis.walletMasterSecret();
-        confirmation = new JournalConfirmation(registry, secret, SystemNanoClock.INSTANCE);
-        quorum = new ReceiptQuorum(registry, SystemNanoClock.INSTANCE, ReceiptQuorum.COVERAGE_TIMEOUT);
+        registry = new SqliteRegistry(replication.getJournal(), genesis);
     }
 
-    ReceiptQuorum getQuorum() {
-        return quorum;
-    }
-
-    JournalConfirmation getConfirmation() {
-        return confirmation;
-    }
-
-    /** Returns whether both copies are up to date, and no check of the journal has been refusing changes for long. */
-    public boolean isAcceptingChanges() {
-        return registry.isHealthy()
-                && confirmation.findAlarm().or(quorum::findAlarm).isEmpty();
+    public static StoredRegistry openReplica(Deployment deployment, int replicaId, RegistryGenesis genesis) {
+        String nodeName = RegistryReplicas.getNodeName(replicaId);
+        return new StoredRegistry(
+                deployment.getDataDirectory(nodeName).resolve(SqliteRegistry.DATABASE_FILE_NAME),
+                deployment.getKeys(nodeName).getDatabaseMarker(),
+                genesis,
+                local -> RaftJournal.createReplication(deployment, replicaId, local));
     }
 
     public SqliteRegistry getRegistry() {
         return registry;
     }
 
-    public long getCopiedEntryCount() {
-        return journal.getCopiedEntryCount();
+    Replication getReplication() {
+        return replication;
+    }
+
+    public boolean isLeader() {
+        return replication.getLeaderTerm() != Replication.NO_TERM;
+    }
+
+    public boolean isReady() {
+        return registry.isHealthy() && replication.isReady();
     }
 
     /**
-     * Brings the registry and both copies up to date. One thread calls it periodically.
+     * Brings the tables up to date, so that a follower can take over at once. One thread calls it periodically.
      *
-     * @throws RegistryUnavailableException if a copy cannot be used at present
-     * @throws UserInputException if the registry must not run on these copies
+     * @throws RegistryUnavailableException if the journal cannot be used at present
+     * @throws UserInputException if the replica must not run on this journal
      */
     public void catchUp() {
-        if (!hasStarted && journal.synchronizeCopies().entryCount() == 0) {
-            startJournal();
-        }
+        replication.joinReplicas(this::startJournal);
         registry.catchUp(savedReceipt);
-        if (!hasStarted) {
-            registry.postClusterReceipt(savedClusters);
-            lostDepositFile.readReceipts(receipt -> {
-                registry.postDepositReceipt(receipt);
-                if (receipt.verifyTag(secret)) {
-                    savedDepositTags.add(receipt.tag());
-                }
-            });
-        }
-        saveLostDeposits();
-        saveLostClusters();
         registry.findLostReceipt()
                 .filter(receipt -> !receipt.equals(savedReceipt))
                 .ifPresent(this::saveLostReceipt);
-        if (!hasStarted) {
+        if (!isMarked && !registry.lacksFirstEntries()) {
             if (!Files.exists(markerFile)) {
                 SecretFiles.createPrivateFile(
                         markerFile, "While this file exists, the registry does not create a new database.\n");
             }
             versionOneDatabase.markObsolete();
-            confirmation.markStarted();
-            hasStarted = true;
+            isMarked = true;
+        }
+        hasJoined = true;
+        long term = replication.getLeaderTerm();
+        if (term != Replication.NO_TERM) {
+            startLeadership(term);
         }
     }
 
-    private void startJournal() {
-        if (versionOneDatabase.importRows(local)) {
+    /** Returns the leader's routes, whose tables hold every entry that was committed before this call. */
+    Routes confirmLeadership() {
+        long term = hasJoined ? replication.confirmLeaderTerm() : Replication.NO_TERM;
+        if (term == Replication.NO_TERM) {
+            throw new RegistryUnavailableException(
+                    RegistryUnavailableException.NOT_LEADER + (hasJoined ? "" : " before it has read its journal"));
+        }
+        return startLeadership(term).routes();
+    }
+
+    private synchronized Leadership startLeadership(long term) {
+        Leadership current = leadership;
+        if (current != null && current.term() >= term) {
+            return current;
+        }
+        replication.getJournal().appendEntries(List.of());
+        registry.catchUp(savedReceipt);
+        var confirmation = new JournalConfirmation(registry, genesis.walletMasterSecret(), SystemNanoClock.INSTANCE);
+        if (isMigrated && current == null) {
             confirmation.markMigrated();
-        } else if (Files.exists(markerFile)) {
-            // A second new journal would reuse deposit numbers and pay withdrawals again.
-            throw new UserInputException(
-                    local + " and its mirror " + mirror
-                            + " are both missing, empty or damaged, but this registry has run before; restore it from a backup");
-        } else {
+        } else if (!hasRunBefore && registry.getEntryCount() == 1) {
             confirmation.markNewJournal();
+        }
+        confirmation.markStarted();
+        var quorum = new ReceiptQuorum(registry, SystemNanoClock.INSTANCE, ReceiptQuorum.COVERAGE_TIMEOUT);
+        current = new Leadership(term, confirmation, quorum, new ConfirmingRoutes(registry, confirmation, quorum));
+        leadership = current;
+        return current;
+    }
+
+    /** A second new journal would reuse deposit numbers and pay withdrawals again. */
+    private void startJournal() {
+        isMigrated = versionOneDatabase.importRows(local);
+        if (!isMigrated && !Files.exists(markerFile)) {
+            try (var founder = new SqliteRegistry(local, genesis)) {
+                founder.catchUp();
+            }
         }
     }
 
     public List<String> listAlarms() {
+        if (registry.lacksFirstEntries()) {
+            return List.of(
+                    "CRITICAL: the journal is missing, empty or damaged, but this registry has run before. Start the other replicas and the operators, which return it, or restore it from a backup.");
+        }
         return registry
                 .findLostReceipt()
-                .map(receipt -> "CRITICAL: both copies of the journal lack confirmed entries, up to entryCount="
-                        + receipt.entryCount() + " lastDepositNumber=" + receipt.lastDepositNumber()
-                        + "; operators have returned the deposits up to number="
-                        + registry.listLostDeposits().stream()
-                                .mapToLong(DepositReceipt::getLastNumber)
-                                .max()
-                                .orElse(0)
-                        + ". Put back a newer copy, or run 'lucerna registry --accept-loss'.")
-                .or(confirmation::findAlarm)
-                .or(quorum::findAlarm)
+                .map(
+                        receipt -> "CRITICAL: the journal lacks confirmed entries: it has entryCount="
+                                + registry.getEntryCount() + " of " + receipt.entryCount()
+                                + ", which end at lastDepositNumber=" + receipt.lastDepositNumber()
+                                + ". Start the operators, which return them, or follow the runbook 'Registry has lost entries'.")
+                .or(() -> Optional.ofNullable(leadership)
+                        .filter(current -> current.term() == replication.getLeaderTerm())
+                        .flatMap(Leadership::findAlarm))
                 .stream()
                 .toList();
-    }
-
-    /** The file passes the deposits to the process that accepts the loss. */
-    private void saveLostDeposits() {
-        List<DepositReceipt> unsaved = registry.listLostDeposits().stream()
-                .filter(receipt -> !savedDepositTags.contains(receipt.tag()))
-                .toList();
-        if (!unsaved.isEmpty()) {
-            lostDepositFile.appendReceipts(unsaved);
-            unsaved.forEach(receipt -> savedDepositTags.add(receipt.tag()));
-        }
-    }
-
-    private void saveLostClusters() {
-        ClusterReceipt returned = registry.getReturnedClusterReceipt();
-        if (!returned.equals(savedClusters) && registry.findLostReceipt().isPresent()) {
-            returned.writeFile(lostClusterFile);
-            savedClusters = returned;
-        }
     }
 
     /** The file keeps the registry from answering after a restart while no operator is up. */
@@ -176,6 +182,7 @@ public final class StoredRegistry implements AutoCloseable {
 
     @Override
     public void close() {
-        registry.close();
+        // An append in progress holds the tables until the replication ends.
+        CloseHelper.closeAll(replication.getJournal(), registry);
     }
 }

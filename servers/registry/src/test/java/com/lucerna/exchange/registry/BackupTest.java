@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.registry.journal.DatabaseFiles;
-import com.lucerna.exchange.registry.journal.FileJournal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,13 +41,6 @@ class BackupTest {
     void replacesThePartialFileOfAnInterruptedBackup() throws IOException {
         Files.writeString(backupFile.resolveSibling("registry.db.partial"), "interrupted");
         DatabaseFiles.copyDatabase(databaseFile, backupFile);
-        checkRegistryStartsFromBackup();
-    }
-
-    @Test
-    void copiesAJournalEntryByEntry() {
-        DatabaseFiles.copyJournal(
-                new FileJournal(databaseFile, GENESIS.exchangeId()), GENESIS.exchangeId(), backupFile);
         checkRegistryStartsFromBackup();
     }
 

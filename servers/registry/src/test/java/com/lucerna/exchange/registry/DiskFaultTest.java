@@ -11,12 +11,14 @@ import static com.lucerna.exchange.registry.RegistryFixture.registerWithdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
+import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -28,6 +30,7 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -41,25 +44,29 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the registry has confirmed survives any fault of one copy of its journal, and it detects two old copies. */
+/** What the registry has confirmed survives any fault of its only replica, because an operator returns the entries. */
 class DiskFaultTest {
     @TempDir
     Path directory;
 
     private long requestId = 1;
     private long withdrawnTotal;
+    private boolean isRestored;
+    private WithdrawalProof lastProof;
+    private JournalReceipt operatorReceipt = JournalReceipt.NONE;
+    private final List<JournalPage> operatorPages = new ArrayList<>();
 
     @BeforeEach
     void createRegistry() {
         try (var stored = openRegistry(directory, GENESIS)) {
             fundVault(stored.getRegistry());
+            copyToOperator(stored.getRegistry());
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"local", "mirror"})
-    void catchesUpAnOldMissingOrEmptyCopy(String copyName) throws IOException {
-        Path file = getFile(copyName);
+    @Test
+    void catchesUpAnOldMissingOrEmptyCopy() throws IOException {
+        Path file = getFile("local");
         byte[] oldContent = Files.readAllBytes(file);
         restartAndTransfer();
         Files.write(file, oldContent);
@@ -74,7 +81,7 @@ class DiskFaultTest {
     void repairsRandomDamageInEitherCopy() throws IOException {
         var random = new SplittableRandom(1);
         for (int round = 0; round < 60; round++) {
-            Path file = getFile(random.nextBoolean() ? "local" : "mirror");
+            Path file = getFile("local");
             byte[] content = Files.readAllBytes(file);
             int[] usedOffsets = IntStream.range(0, content.length)
                     .filter(index -> content[index] != 0)
@@ -90,7 +97,7 @@ class DiskFaultTest {
     @Test
     void repairsAFlippedBitInAnyByteOfTheHeader() throws IOException {
         for (int offset = 16; offset < 100; offset++) {
-            Path file = getFile(offset % 4 == 1 ? "mirror" : "local");
+            Path file = getFile("local");
             byte[] content = Files.readAllBytes(file);
             content[offset] ^= 4;
             Files.write(file, content);
@@ -99,34 +106,17 @@ class DiskFaultTest {
     }
 
     @Test
-    void replacesAMirrorThatEndsWithAnUnconfirmedEntry() throws IOException {
-        byte[] confirmedContent = Files.readAllBytes(getFile("local"));
-        try (var stored = openRegistry(directory, GENESIS)) {
-            stored.getRegistry().fundAccounts(createFunding(99));
-        }
-        byte[] mirrorImage = Files.readAllBytes(getFile("mirror"));
-        replaceBothCopies(confirmedContent);
-        restartAndTransfer();
-
-        Files.write(getFile("mirror"), mirrorImage);
-        restartAndTransfer();
-        assertThat(directory.resolve("mirror/registry.db.diverged-1")).exists();
-        Files.delete(getFile("local"));
-        restartAndTransfer();
-    }
-
-    @Test
-    void servesReadsWhileAChangeWaitsForTheMirror() throws Exception {
+    void servesReadsWhileAChangeWaitsForTheJournal() throws Exception {
         var isStalling = new AtomicBoolean();
         var appendStart = new CompletableFuture<Boolean>();
-        var mirrorReply = new CompletableFuture<Boolean>();
-        var mirror = new InterceptedJournal(new MemoryJournal(EXCHANGE_ID), append -> {
+        var journalReply = new CompletableFuture<Boolean>();
+        var journal = new InterceptedJournal(new MemoryJournal(EXCHANGE_ID), append -> {
             append.run();
             if (isStalling.get() && appendStart.complete(true)) {
-                mirrorReply.join();
+                journalReply.join();
             }
         });
-        try (var registry = new SqliteRegistry(new MirroredJournal(new MemoryJournal(EXCHANGE_ID), mirror), GENESIS)) {
+        try (var registry = new SqliteRegistry(journal, GENESIS)) {
             registry.catchUp();
             JournalReceipt receipt = registry.renewReceipt(JournalReceipt.NONE);
             isStalling.set(true);
@@ -138,7 +128,7 @@ class DiskFaultTest {
                         Thread::startVirtualThread);
                 assertThat(reads.get(20, TimeUnit.SECONDS)).isEqualTo(List.of(List.of(), receipt));
             } finally {
-                mirrorReply.complete(true);
+                journalReply.complete(true);
             }
             funding.join();
             assertThat(registry.getDeposits(0, 10)).hasSize(1);
@@ -159,27 +149,32 @@ class DiskFaultTest {
     }
 
     @Test
-    void refusesTwoEmptyCopiesAndStartsFromAPlainCopyOfTheFile() throws IOException {
+    void refusesAnEmptyCopyAndStartsFromAPlainCopyOfTheFile() throws IOException {
         byte[] backup;
         try (var stored = openRegistry(directory, GENESIS)) {
             checkTransfers(stored.getRegistry());
             backup = Files.readAllBytes(getFile("local"));
         }
         Files.write(getFile("local"), new byte[0]);
-        Files.delete(getFile("mirror"));
-        assertThatThrownBy(this::restartAndTransfer).hasMessageContaining("restore it from a backup");
+
+        try (var stored = openRegistry(directory, GENESIS)) {
+            assertThatThrownBy(stored.getRegistry()::getStatus).hasMessageContaining("lacks confirmed entries");
+            assertThatThrownBy(() -> fundVault(stored.getRegistry())).hasMessageContaining("lacks confirmed entries");
+            assertThatThrownBy(() -> stored.getRegistry().acceptLoss(new CreditedDeposits(1, 1)))
+                    .hasMessageContaining("restore it from a backup");
+            assertThat(stored.listAlarms()).singleElement().asString().contains("restore it from a backup");
+        }
         Files.write(getFile("local"), backup);
         restartAndTransfer();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"local", "mirror"})
-    void refusesACopyOfAnotherExchangeOrVersion(String copyName) throws Exception {
+    @Test
+    void refusesACopyOfAnotherExchangeOrVersion() throws Exception {
         openRegistry(directory.resolve("other"), createGenesis("other", true)).close();
-        Files.copy(getFile("other/local"), getFile(copyName), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(getFile("other/local"), getFile("local"), StandardCopyOption.REPLACE_EXISTING);
         assertThatThrownBy(this::restartAndTransfer)
-                .hasMessage(getFile(copyName) + " belongs to exchangeId=other, expected=test");
-        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + getFile(copyName));
+                .hasMessage(getFile("local") + " belongs to exchangeId=other, expected=test");
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + getFile("local"));
                 Statement statement = connection.createStatement()) {
             statement.executeUpdate("PRAGMA user_version = 3");
         }
@@ -187,43 +182,18 @@ class DiskFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 4, 5})
-    void refusesCopiesWithDifferentHistories(int otherFundingCount) throws IOException {
-        try (var other = openRegistry(directory.resolve("other"), GENESIS)) {
-            for (int count = 0; count < otherFundingCount; count++) {
-                other.getRegistry().fundAccounts(createFunding(100 + count));
-            }
-        }
-        restartAndTransfer();
-        Files.copy(getFile("other/local"), getFile("mirror"), StandardCopyOption.REPLACE_EXISTING);
-        assertThatThrownBy(this::restartAndTransfer).hasMessageContaining("different histories");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"local", "mirror"})
-    void restoresACopyThatIsDeletedWhileRunning(String copyName) throws IOException {
-        try (var stored = openRegistry(directory, GENESIS)) {
-            checkTransfers(stored.getRegistry());
-            Files.delete(getFile(copyName));
-            stored.catchUp();
-        }
-        Files.delete(getFile(copyName.equals("local") ? "mirror" : "local"));
-        restartAndTransfer();
-    }
-
-    @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void exposesNoChangeThatOnlyOneCopyHolds(boolean isAppended) {
+    void exposesNoChangeWhoseAppendHasFailed(boolean isAppended) {
         var isFailing = new AtomicBoolean();
-        var mirror = new InterceptedJournal(new MemoryJournal(EXCHANGE_ID), append -> {
+        var journal = new InterceptedJournal(new MemoryJournal(EXCHANGE_ID), append -> {
             if (isAppended || !isFailing.get()) {
                 append.run();
             }
             if (isFailing.get()) {
-                throw new RegistryUnavailableException("the mirror did not reply");
+                throw new RegistryUnavailableException("the replicas did not reply");
             }
         });
-        try (var registry = new SqliteRegistry(new MirroredJournal(new MemoryJournal(EXCHANGE_ID), mirror), GENESIS)) {
+        try (var registry = new SqliteRegistry(journal, GENESIS)) {
             assertThatThrownBy(registry::getStatus).isInstanceOf(RegistryUnavailableException.class);
             registry.catchUp();
             isFailing.set(true);
@@ -240,25 +210,25 @@ class DiskFaultTest {
     }
 
     @Test
-    void refusesTwoOldCopiesUntilANewerOneIsBack() throws IOException {
+    void refusesAnOldCopyUntilANewerOneIsBack() throws IOException {
         byte[] oldContent = Files.readAllBytes(getFile("local"));
         JournalReceipt receipt = transferAndTakeReceipt();
         byte[] newContent = Files.readAllBytes(getFile("local"));
-        replaceBothCopies(oldContent);
+        Files.write(getFile("local"), oldContent);
 
         try (var stored = openRegistry(directory, GENESIS)) {
             assertThatThrownBy(() -> stored.getRegistry().renewReceipt(receipt))
-                    .hasMessageContaining("lack confirmed entries");
+                    .hasMessageContaining("lacks confirmed entries");
             stored.catchUp();
         }
         try (var stored = openRegistry(directory, GENESIS)) {
             assertThatThrownBy(() -> stored.getRegistry().fundAccounts(createFunding(99)))
-                    .hasMessageContaining("lack confirmed entries");
+                    .hasMessageContaining("lacks confirmed entries");
             assertThat(stored.getRegistry().isHealthy()).isFalse();
             assertThat(stored.listAlarms()).singleElement().asString().contains("lastDepositNumber=2");
         }
 
-        Files.write(getFile("mirror"), newContent);
+        Files.write(getFile("local"), newContent);
         restartAndTransfer();
     }
 
@@ -266,12 +236,12 @@ class DiskFaultTest {
     void detectsOldCopiesThatHaveGrownSince() throws IOException {
         byte[] oldContent = Files.readAllBytes(getFile("local"));
         JournalReceipt receipt = transferAndTakeReceipt();
-        replaceBothCopies(oldContent);
+        Files.write(getFile("local"), oldContent);
 
         try (var stored = openRegistry(directory, GENESIS)) {
             IntStream.range(100, 110).forEach(id -> stored.getRegistry().fundAccounts(createFunding(id)));
             assertThatThrownBy(() -> stored.getRegistry().renewReceipt(receipt))
-                    .hasMessageContaining("lack confirmed entries");
+                    .hasMessageContaining("lacks confirmed entries");
         }
     }
 
@@ -288,7 +258,8 @@ class DiskFaultTest {
 
         try (var stored = openRegistry(directory, GENESIS)) {
             assertThat(stored.getRegistry().renewReceipt(forged)).isEqualTo(receipt);
-            assertThatThrownBy(stored.getRegistry()::acceptLoss).hasMessageContaining("no receipt");
+            assertThatThrownBy(() -> stored.getRegistry().acceptLoss(CreditedDeposits.NONE))
+                    .hasMessageContaining("no receipt");
         }
     }
 
@@ -297,12 +268,12 @@ class DiskFaultTest {
         byte[] oldContent = Files.readAllBytes(getFile("local"));
         restartAndTransfer();
         JournalReceipt receipt = transferAndTakeReceipt();
-        replaceBothCopies(oldContent);
+        Files.write(getFile("local"), oldContent);
 
         try (var stored = openRegistry(directory, GENESIS)) {
             SqliteRegistry registry = stored.getRegistry();
             assertThatThrownBy(() -> registry.renewReceipt(receipt)).isInstanceOf(RegistryUnavailableException.class);
-            registry.acceptLoss();
+            registry.acceptLoss(CreditedDeposits.NONE);
             assertThat(registry.renewReceipt(receipt).depositedTotal()).isEqualTo(DEPOSITED_TOTAL + 2);
             assertThat(registry.fundAccounts(createFunding(99)).lastDepositNumber())
                     .isEqualTo(4);
@@ -316,33 +287,48 @@ class DiskFaultTest {
         }
     }
 
-    private void replaceBothCopies(byte[] content) throws IOException {
-        Files.write(getFile("local"), content);
-        Files.write(getFile("mirror"), content);
-    }
-
     private Path getFile(String copyName) {
         return directory.resolve(copyName).resolve("registry.db");
     }
 
     private void restartAndTransfer() {
         try (var stored = openRegistry(directory, GENESIS)) {
-            checkTransfers(stored.getRegistry());
+            Registry registry = stored.getRegistry();
+            isRestored = false;
+            try {
+                registry.renewReceipt(operatorReceipt);
+            } catch (RegistryUnavailableException _) {
+                registry.restoreJournal(operatorPages);
+                isRestored = true;
+            }
+            checkTransfers(registry);
+            copyToOperator(registry);
         }
+    }
+
+    private void copyToOperator(Registry registry) {
+        long copiedCount = operatorReceipt.entryCount();
+        operatorReceipt = registry.renewReceipt(operatorReceipt);
+        operatorPages.add(registry.getJournalPage(copiedCount, operatorReceipt.entryCount()));
     }
 
     /** Checks that nothing is paid again, then makes a deposit, which must get a new number, and a payment. */
     private void checkTransfers(Registry registry) {
         if (withdrawnTotal > 0) {
-            assertThat(registry.claimWithdrawal(
-                                    registry.findWithdrawalProof(ACCOUNT_ID).orElseThrow())
-                            .paidAmount())
-                    .isZero();
+            try {
+                assertThat(registry.findWithdrawalProof(ACCOUNT_ID)).contains(lastProof);
+            } catch (RegistryUnavailableException e) {
+                assertThat(isRestored)
+                        .as("only a restore loses the leaves: %s", e)
+                        .isTrue();
+            }
+            assertThat(registry.claimWithdrawal(lastProof).paidAmount()).isZero();
         }
         assertThat(registry.fundAccounts(createFunding(++requestId)).lastDepositNumber())
                 .isEqualTo(requestId);
         withdrawnTotal += 100;
-        assertThat(registry.claimWithdrawal(registerWithdrawal(registry, 1, requestId, withdrawnTotal)))
+        lastProof = registerWithdrawal(registry, 1, requestId, withdrawnTotal);
+        assertThat(registry.claimWithdrawal(lastProof))
                 .isEqualTo(new ClaimReceipt(100, new Wallet(ACCOUNT_ID, withdrawnTotal, withdrawnTotal)));
         assertThat(registry.getStatus().vaultBalance()).isEqualTo(DEPOSITED_TOTAL + requestId - 1 - withdrawnTotal);
     }

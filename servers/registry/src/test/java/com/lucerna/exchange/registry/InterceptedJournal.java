@@ -14,8 +14,8 @@ record InterceptedJournal(Journal journal, Consumer<Runnable> interceptor) imple
     }
 
     @Override
-    public List<JournalEntry> readEntries(long skippedCount) {
-        return journal.readEntries(skippedCount);
+    public List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments) {
+        return journal.readEntries(skippedCount, hasAttachments);
     }
 
     @Override

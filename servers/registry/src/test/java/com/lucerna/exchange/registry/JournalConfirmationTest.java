@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
+import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,9 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** After a start, only evidence lets the registry change its journal. Each reading of the clock is an hour later. */
 class JournalConfirmationTest {
     private static final Object TRADER = "127.0.0.1";
-    private static final Object REGISTRY = new X500Principal(RegistryTls.REGISTRY_SUBJECT);
+    private static final Object REGISTRY = RegistryTls.listSubjects(1).getFirst();
 
-    private final List<MemoryJournal> copies = List.of(new MemoryJournal(EXCHANGE_ID), new MemoryJournal(EXCHANGE_ID));
+    private final MemoryJournal journal = new MemoryJournal(EXCHANGE_ID);
     private final Map<Object, JournalReceipt> lastPresentedReceipts = new HashMap<>();
     private long nowNs;
     private SqliteRegistry registry;
@@ -56,7 +55,7 @@ class JournalConfirmationTest {
     }
 
     @Test
-    void paysNoClaimAgainFromTwoOldCopies() {
+    void paysNoClaimAgainFromAnOldJournal() {
         confirmByOperators(receipt);
         assertThat(claimWithdrawal()).isEqualTo(100);
         JournalReceipt laterReceipt = presentReceipt(1, 1, receipt);
@@ -66,9 +65,9 @@ class JournalConfirmationTest {
         presentReceipt(1, 0, receipt);
         pollDeposits(1, 1);
         assertClaimRefused("no receipt from [operator-1-1, operator-1-2]");
-        assertThatThrownBy(() -> presentReceipt(1, 1, laterReceipt)).hasMessageContaining("lack confirmed entries");
-        assertThatThrownBy(this::confirmByAdministrator).hasMessageContaining("lack confirmed entries");
-        assertClaimRefused("lack confirmed entries");
+        assertThatThrownBy(() -> presentReceipt(1, 1, laterReceipt)).hasMessageContaining("lacks confirmed entries");
+        assertThatThrownBy(this::confirmByAdministrator).hasMessageContaining("lacks confirmed entries");
+        assertClaimRefused("lacks confirmed entries");
     }
 
     @Test
@@ -127,9 +126,10 @@ class JournalConfirmationTest {
         assertClaimRefused("depositCursor=3");
         assertThatThrownBy(this::confirmByAdministrator).hasMessageContaining("depositCursor=3");
 
-        assertThatThrownBy(() -> registry.acceptLoss(3, RegistryFixture.DEPOSITED_TOTAL))
+        assertThatThrownBy(() -> registry.acceptLoss(new CreditedDeposits(3, RegistryFixture.DEPOSITED_TOTAL)))
                 .hasMessageContaining("do not continue");
-        assertThat(registry.acceptLoss(3, RegistryFixture.DEPOSITED_TOTAL + 7).getFirst())
+        assertThat(registry.acceptLoss(new CreditedDeposits(3, RegistryFixture.DEPOSITED_TOTAL + 7))
+                        .getFirst())
                 .startsWith("NOT restored deposit_numbers=2..3 total=0.000007");
         assertThat(claimWithdrawal()).isEqualTo(100);
     }
@@ -176,8 +176,8 @@ class JournalConfirmationTest {
         pollDeposits(1, 1);
 
         assertClaimRefused("no receipt from [operator-1-0, operator-1-2]");
-        assertThatThrownBy(() -> presentReceipt(1, 2, storedReceipt)).hasMessageContaining("lack confirmed entries");
-        assertClaimRefused("lack confirmed entries");
+        assertThatThrownBy(() -> presentReceipt(1, 2, storedReceipt)).hasMessageContaining("lacks confirmed entries");
+        assertClaimRefused("lacks confirmed entries");
     }
 
     @ParameterizedTest
@@ -219,7 +219,7 @@ class JournalConfirmationTest {
     }
 
     private void startRegistry() {
-        registry = new SqliteRegistry(new MirroredJournal(copies.getFirst(), copies.getLast()), GENESIS);
+        registry = new SqliteRegistry(journal, GENESIS);
         registry.catchUp();
         confirmation = new JournalConfirmation(
                 registry, GENESIS.walletMasterSecret(), () -> nowNs += TimeUnit.HOURS.toNanos(1));
@@ -231,7 +231,7 @@ class JournalConfirmationTest {
 
     private void restartAt(JournalReceipt lastReceipt) {
         registry.close();
-        copies.forEach(copy -> copy.truncateEntries(lastReceipt.entryCount()));
+        journal.truncateEntries(lastReceipt.entryCount());
         startRegistry();
     }
 

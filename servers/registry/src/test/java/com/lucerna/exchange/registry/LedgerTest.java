@@ -17,12 +17,10 @@ import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.Deposit;
-import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.RefusalCode;
-import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.Wallet;
 import com.lucerna.exchange.settlement.WalletKey;
 import java.util.List;
@@ -42,33 +40,6 @@ class LedgerTest {
     @AfterEach
     void closeRegistry() {
         registry.close();
-    }
-
-    /** A restore presents the receipts without a certificate. */
-    @Test
-    void everyReceiptFitsTheBodyOfAnAnonymousRequest() {
-        RegistryFixture.registerRulesVersion(registry, 1, 5);
-        long amount = Ledger.MAX_TOTAL / 5_000;
-        for (int index = 0; index < 500; index++) {
-            int accountId = Ledger.MAX_ACCOUNT_ID - index % 250;
-            registry.fundAccounts(FundingRequest.createFaucetRequest(
-                    Long.MIN_VALUE + index,
-                    Stream.concat(
-                                    Stream.of(new Grant(accountId, amount, 0)),
-                                    Stream.generate(() -> new Grant(accountId, 0, amount))
-                                            .limit(7))
-                            .toList()));
-            registry.depositFunds(
-                    GENESIS.deriveWalletKey(accountId).createDepositRequest(Long.MIN_VALUE + index, amount));
-        }
-
-        for (DepositReceipt.Page page : List.of(
-                registry.getDepositReceipts(0), registry.getWalletTotals(4_000, -1), registry.getFundings(4_000, 0))) {
-            assertThat(page.receipts())
-                    .hasSizeGreaterThan(1)
-                    .allSatisfy(receipt -> assertThat(RegistryJson.MAPPER.writeValueAsBytes(receipt).length)
-                            .isLessThanOrEqualTo(RequestHandler.MAX_ANONYMOUS_BODY_BYTES));
-        }
     }
 
     @Test

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,7 +166,7 @@ class ReceiptQuorumTest {
     @Test
     void administratorWaivesTheReceiptsOnlyUntilAMajorityReturns() {
         storeReceipts(1, 0, 1);
-        sendRequest(new X500Principal(RegistryTls.REGISTRY_SUBJECT), "POST", "confirmations", Map.of());
+        sendRequest(RegistryTls.listSubjects(1).getFirst(), "POST", "confirmations", Map.of());
         storeReceipts(1, 0);
         assertThat(sendTransfer("claims")).isCompleted();
 

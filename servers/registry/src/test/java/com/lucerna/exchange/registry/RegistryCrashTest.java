@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.Journal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.Wallet;
 import java.lang.management.ManagementFactory;
@@ -30,34 +29,30 @@ class RegistryCrashTest {
     @TempDir
     Path directory;
 
-    /** Claims in a JVM that halts just before or after the append to one copy of the journal. */
+    /** Claims in a JVM that halts just before or after the append to the journal. */
     static final class HaltingClaimer {
         private HaltingClaimer() {}
 
         public static void main(String[] arguments) {
-            var registry = new SqliteRegistry(
-                    new MirroredJournal(openCopy("local", arguments), openCopy("mirror", arguments)), GENESIS);
+            var registry = new SqliteRegistry(openJournal(arguments), GENESIS);
             registry.catchUp();
             registry.claimWithdrawal(registry.findWithdrawalProof(ACCOUNT_ID).orElseThrow());
         }
 
-        private static Journal openCopy(String copyName, String[] arguments) {
-            var journal = new FileJournal(Path.of(arguments[0], copyName, "registry.db"), GENESIS.exchangeId());
-            return !copyName.equals(arguments[1])
-                    ? journal
-                    : new InterceptedJournal(journal, append -> {
-                        if (Boolean.parseBoolean(arguments[2])) {
-                            append.run();
-                        }
-                        Runtime.getRuntime().halt(HALT_EXIT_CODE);
-                    });
+        private static Journal openJournal(String[] arguments) {
+            var journal = new FileJournal(Path.of(arguments[0], "local", "registry.db"), GENESIS.exchangeId());
+            return new InterceptedJournal(journal, append -> {
+                if (Boolean.parseBoolean(arguments[1])) {
+                    append.run();
+                }
+                Runtime.getRuntime().halt(HALT_EXIT_CODE);
+            });
         }
     }
 
-    @ParameterizedTest(name = "copyName={0} isAppended={1}")
-    @CsvSource({"mirror, false, 100", "mirror, true, 0", "local, true, 0"})
-    void paysOnceWhenKilledDuringPayment(String copyName, boolean isAppended, long expectedSecondPayment)
-            throws Exception {
+    @ParameterizedTest(name = "isAppended={0}")
+    @CsvSource({"false, 100", "true, 0"})
+    void paysOnceWhenKilledDuringPayment(boolean isAppended, long expectedSecondPayment) throws Exception {
         WithdrawalProof proof;
         try (var stored = openRegistry(directory, GENESIS)) {
             Registry registry = stored.getRegistry();
@@ -74,7 +69,6 @@ class RegistryCrashTest {
                 System.getProperty("java.class.path"),
                 HaltingClaimer.class.getName(),
                 directory.toString(),
-                copyName,
                 String.valueOf(isAppended)));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -20,7 +20,6 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
-import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
@@ -159,13 +158,11 @@ final class RegistryFixture {
                         refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
     }
 
-    /** Opens the registry whose copies are in the subdirectories local and mirror of {@code directory}. */
+    /** Opens the registry whose only replica is in the subdirectory local of {@code directory}. */
     static StoredRegistry openRegistry(Path directory, RegistryGenesis genesis) {
         var stored = new StoredRegistry(
-                directory.resolve("local/registry.db"),
-                new FileJournal(directory.resolve("mirror/registry.db"), genesis.exchangeId()),
-                directory.resolve("marker"),
-                genesis);
+                directory.resolve("local/registry.db"), directory.resolve("marker"), genesis, local -> () -> local);
+
         try {
             stored.catchUp();
             return stored;

@@ -16,9 +16,7 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.PinnedKeys;
-import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
@@ -48,11 +46,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,14 +123,13 @@ class RegistryServerTest {
         var hasArrived = new CompletableFuture<Void>();
         var isReleased = new CompletableFuture<Void>();
         var isStarted = new AtomicBoolean();
-        var mirror = new InterceptedJournal(new MemoryJournal(GENESIS.exchangeId()), append -> {
+        var journal = new InterceptedJournal(new MemoryJournal(GENESIS.exchangeId()), append -> {
             if (isStarted.get() && hasArrived.complete(null)) {
                 isReleased.join();
             }
             append.run();
         });
-        var blocking =
-                new SqliteRegistry(new MirroredJournal(new MemoryJournal(GENESIS.exchangeId()), mirror), GENESIS);
+        var blocking = new SqliteRegistry(journal, GENESIS);
         resources.add(blocking);
         blocking.catchUp();
         isStarted.set(true);
@@ -378,34 +373,20 @@ class RegistryServerTest {
     }
 
     @Test
-    void mirrorServesOnlyTheRegistryAndRestoresTheLargestEntries() {
-        var mirrorFile = new FileJournal(directory.resolve("mirror.db"), GENESIS.exchangeId());
-        resources.add(mirrorFile);
-        URI uri = getUri(startServer(new MirrorRoutes(mirrorFile), Role.REGISTRY, "127.0.0.1", new UploadBudget()));
-        for (SSLContext context : List.of(createOperatorContext(), RegistryTls.createClientContext(authorityFile))) {
-            try (var journal = new HttpJournal(uri, context)) {
-                assertThatThrownBy(journal::getHead).hasMessageContaining("UNAUTHORIZED");
-            }
-        }
-        IoUtil.delete(directory.resolve(Role.REGISTRY.name()).toFile(), false);
-        SSLContext context = createContext(Role.REGISTRY);
-        Function<String, StoredRegistry> opener = name -> new StoredRegistry(
-                directory.resolve(name), new HttpJournal(uri, context), directory.resolve("marker"), GENESIS);
-        try (StoredRegistry stored = opener.apply("first.db")) {
-            stored.catchUp();
-            registerLargestCheckpoint(stored.getRegistry());
-            stored.getRegistry()
-                    .fundAccounts(FundingRequest.createFaucetRequest(
-                            2, Collections.nCopies(FundingRequest.MAX_GRANT_COUNT, new Grant(1, 1, 1))));
-        }
-        try (StoredRegistry stored = opener.apply("replacement.db")) {
-            stored.catchUp();
-            checkLastAccountIsPaid(stored.getRegistry());
-            assertThat(stored.getRegistry().getWallet(1).balance()).isEqualTo(FundingRequest.MAX_GRANT_COUNT);
-        }
-        try (var journal = new HttpJournal(uri, context)) {
-            assertThat(journal.discardJournal(journal.getHead())).isTrue();
-            assertThat(journal.getHead().entryCount()).isZero();
+    void replicatesAndCopiesTheLargestEntries() {
+        try (var cluster = new ReplicaCluster(directory.resolve("replicas"))) {
+            cluster.startReplicas(0, 1, 2);
+            Registry leader = cluster.waitForLeader(0);
+            registerLargestCheckpoint(leader);
+            leader.fundAccounts(FundingRequest.createFaucetRequest(
+                    2, Collections.nCopies(FundingRequest.MAX_GRANT_COUNT, new Grant(1, 1, 1))));
+            cluster.stopReplicas(0);
+            cluster.wipeDisk(0);
+            cluster.startReplicas(0);
+
+            Registry replacement = cluster.waitForLeader(0);
+            checkLastAccountIsPaid(replacement);
+            assertThat(replacement.getWallet(1).balance()).isEqualTo(FundingRequest.MAX_GRANT_COUNT);
         }
     }
 

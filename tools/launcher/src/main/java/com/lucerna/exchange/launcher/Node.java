@@ -4,7 +4,7 @@ import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
-import com.lucerna.exchange.config.MirrorConfig;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
@@ -16,18 +16,21 @@ import java.util.stream.IntStream;
 /** One server of a deployment. {@code generation} is 0 except for an operator. */
 public record Node(Kind kind, int generation, int id) {
     public static final Node REGISTRY = new Node(Kind.REGISTRY, 0, 0);
-    public static final Node MIRROR = new Node(Kind.MIRROR, 0, 1);
 
-    private static final Pattern NAME = Pattern.compile(
-            "registry|registry-mirror|(gateway|archive|operator-([1-9][0-9]{0,8}))-(0|[1-9][0-9]{0,8})");
+    private static final Pattern NAME =
+            Pattern.compile("registry(?:-[12])?|(gateway|archive|operator-([1-9][0-9]{0,8}))-(0|[1-9][0-9]{0,8})");
 
     /** The kinds of server. */
     public enum Kind {
         REGISTRY,
-        MIRROR,
+
         OPERATOR,
         GATEWAY,
         ARCHIVE
+    }
+
+    public static Node ofRegistry(int replicaId) {
+        return new Node(Kind.REGISTRY, 0, replicaId);
     }
 
     public static Node ofOperator(int generation, int operatorId) {
@@ -58,19 +61,23 @@ public record Node(Kind kind, int generation, int id) {
                 .toList();
     }
 
-    /** Returns the registry, and its mirror if that is a server of its own. */
     public static List<Node> listRegistryServers(Deployment deployment) {
-        return MirrorConfig.findConfig(deployment).isPresent() ? List.of(REGISTRY, MIRROR) : List.of(REGISTRY);
+        return IntStream.range(0, RegistryReplicas.listReplicas(deployment).size())
+                .mapToObj(Node::ofRegistry)
+                .toList();
     }
 
     public static Node parseName(String name) {
         Matcher matcher = NAME.matcher(name);
         if (!matcher.matches()) {
-            throw new UserInputException("name=" + name
-                    + " is none of operator-GENERATION-ID, gateway-ID, archive-ID, registry and registry-mirror");
+            throw new UserInputException(
+                    "name=" + name
+                            + " is none of operator-GENERATION-ID, gateway-ID, archive-ID, registry, registry-1 and registry-2");
         }
         if (matcher.group(1) == null) {
-            return name.equals(REGISTRY.getName()) ? REGISTRY : MIRROR;
+            return name.equals(REGISTRY.getName())
+                    ? REGISTRY
+                    : ofRegistry(Integer.parseInt(name.substring(name.length() - 1)));
         }
         int id = Integer.parseInt(matcher.group(3));
         return switch (matcher.group(1)) {
@@ -81,16 +88,12 @@ public record Node(Kind kind, int generation, int id) {
     }
 
     public PeerIdentity getIdentity() {
-        return new PeerIdentity(
-                kind == Kind.MIRROR ? PeerIdentity.Role.REGISTRY : PeerIdentity.Role.valueOf(kind.name()),
-                generation,
-                id);
+        return new PeerIdentity(PeerIdentity.Role.valueOf(kind.name()), generation, id);
     }
 
     public String getName() {
         return switch (kind) {
-            case REGISTRY -> Deployment.REGISTRY_NAME;
-            case MIRROR -> MirrorConfig.NODE_NAME;
+            case REGISTRY -> RegistryReplicas.getNodeName(id);
             case OPERATOR -> Deployment.getOperatorName(generation, id);
             case GATEWAY -> Deployment.getGatewayName(id);
             case ARCHIVE -> Deployment.getArchiveName(id);
@@ -101,7 +104,11 @@ public record Node(Kind kind, int generation, int id) {
     public List<String> listArguments(Deployment deployment) {
         String directory = deployment.directory().toString();
         return switch (kind) {
-            case REGISTRY, MIRROR -> List.of(getName(), "--dir", directory);
+            // Earlier releases have only the first replica, and no option for its id.
+            case REGISTRY ->
+                id == 0
+                        ? List.of("registry", "--dir", directory)
+                        : List.of("registry", "--dir", directory, "--id", "" + id);
             case OPERATOR -> List.of("operator", "--dir", directory, "--generation", "" + generation, "--id", "" + id);
             case GATEWAY -> List.of("gateway", "--dir", directory, "--id", "" + id);
             case ARCHIVE -> List.of("archive", "--dir", directory, "--id", "" + id);
@@ -111,12 +118,10 @@ public record Node(Kind kind, int generation, int id) {
     public InetSocketAddress getStatusAddress(Deployment deployment) {
         ExchangeConfig exchange = deployment.exchange();
         return switch (kind) {
-            case REGISTRY ->
-                InetSocketAddress.createUnresolved(
-                        exchange.registry().host(), exchange.registry().statusPort());
-            case MIRROR -> {
-                MirrorConfig mirror = MirrorConfig.findConfig(deployment).orElseThrow();
-                yield InetSocketAddress.createUnresolved(mirror.host(), mirror.statusPort());
+            case REGISTRY -> {
+                RegistryReplicas.Replica replica =
+                        RegistryReplicas.listReplicas(deployment).get(id);
+                yield InetSocketAddress.createUnresolved(replica.host(), replica.statusPort());
             }
             case GATEWAY ->
                 InetSocketAddress.createUnresolved(

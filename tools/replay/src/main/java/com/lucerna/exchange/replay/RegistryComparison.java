@@ -8,10 +8,13 @@ import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryStatus;
-import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,26 +22,41 @@ import java.util.List;
 final class RegistryComparison {
     private RegistryComparison() {}
 
-    /** Presents the receipts of every operator on this host. It throws if one of them proves that the registry has lost entries. */
+    /**
+     * Presents the receipt of every operator on this host, which returns the entries that the registry has lost. It throws if the
+     * registry still lacks some.
+     */
     static void presentReceipts(Deployment deployment, Registry registry) {
-        List<RegistryUnavailableException> failures = new ArrayList<>();
-        for (int generation : deployment.listGenerations()) {
+        List<Path> directories = new ArrayList<>();
+        for (int generation : deployment.listGenerations().reversed()) {
             for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
-                try {
-                    new ReceiptFile(registry, deployment.getDataDirectory(Deployment.getOperatorName(generation, id)))
-                            .presentReceipts();
-                } catch (RegistryUnavailableException e) {
-                    // A later operator may hold a later receipt.
-                    failures.add(e);
+                String name = Deployment.getOperatorName(generation, id);
+                Path directory = deployment.getDataDirectory(name);
+                // Only the holder of a certificate may send more than a few entries.
+                if (!tryPresentReceipt(registry, directory) && Files.exists(deployment.getTlsKeyFile(name))) {
+                    try (HttpRegistry client = HttpRegistry.createClient(deployment, name)) {
+                        tryPresentReceipt(client, directory);
+                    }
                 }
+                directories.add(directory);
             }
         }
-        if (!failures.isEmpty()) {
+        try {
+            directories.forEach(directory -> new ReceiptFile(registry, directory).presentReceipt());
+        } catch (RegistryException e) {
             throw new UserInputException(
                     "the registry must run and hold all confirmed entries; if it has lost some, follow the runbook"
-                            + " 'Registry has lost entries' first: "
-                            + failures.getLast().getMessage(),
-                    failures.getLast());
+                            + " 'Registry has lost entries' first: " + e.getMessage(),
+                    e);
+        }
+    }
+
+    private static boolean tryPresentReceipt(Registry registry, Path dataDirectory) {
+        try {
+            new ReceiptFile(registry, dataDirectory).presentReceipt();
+            return true;
+        } catch (RegistryException _) {
+            return false;
         }
     }
 

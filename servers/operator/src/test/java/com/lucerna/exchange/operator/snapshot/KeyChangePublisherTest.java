@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.KeyChanges;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,8 +13,7 @@ class KeyChangePublisherTest {
     @Test
     void keepsChangesUntilTheRegistryHasThemAndRecordsEachOnce() {
         var journal = new MemoryJournal(SnapshotCluster.GENESIS.exchangeId());
-        var mirror = new MemoryJournal(SnapshotCluster.GENESIS.exchangeId());
-        try (var registry = new SqliteRegistry(new MirroredJournal(journal, mirror), SnapshotCluster.GENESIS)) {
+        try (var registry = new SqliteRegistry(journal, SnapshotCluster.GENESIS)) {
             var publisher = new KeyChangePublisher(registry);
             publisher.onKeyChanged(50_000, false);
             publisher.onKeyChanged(9, false);

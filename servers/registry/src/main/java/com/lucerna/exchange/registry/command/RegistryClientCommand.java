@@ -13,6 +13,7 @@ import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.Wallet;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,15 @@ abstract class RegistryClientCommand implements Subcommand, Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
 
-    /** The address of a registry and the authority that certified it. */
+    /** The addresses of a registry and the authority that certified it. */
     static final class RemoteOptions {
-        @Option(names = "--registry", required = true, paramLabel = "URL", description = "Such as https://host:port.")
-        private URI uri = URI.create("");
+        @Option(
+                names = "--registry",
+                required = true,
+                split = ",",
+                paramLabel = "URL",
+                description = "Each replica, such as https://host:port.")
+        private List<URI> uris = List.of();
 
         @Option(names = "--ca", required = true, paramLabel = "FILE", description = "The exchange's ca.pem.")
         private Path authorityFile = Path.of("");
@@ -97,9 +103,11 @@ abstract class RegistryClientCommand implements Subcommand, Callable<Integer> {
         if (remoteOptions == null) {
             return HttpRegistry.createClient(loadDeployment());
         }
-        if (!"https".equals(remoteOptions.uri.getScheme())) {
-            throw new UserInputException("--registry=" + remoteOptions.uri + " is not an https URL");
+        for (URI uri : remoteOptions.uris) {
+            if (!"https".equals(uri.getScheme())) {
+                throw new UserInputException("--registry=" + uri + " is not an https URL");
+            }
         }
-        return new HttpRegistry(remoteOptions.uri, RegistryTls.createClientContext(remoteOptions.authorityFile));
+        return new HttpRegistry(remoteOptions.uris, RegistryTls.createClientContext(remoteOptions.authorityFile));
     }
 }

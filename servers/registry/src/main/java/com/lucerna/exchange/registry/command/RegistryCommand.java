@@ -3,7 +3,7 @@ package com.lucerna.exchange.registry.command;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
-import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.registry.RegistryGenesis;
@@ -11,6 +11,7 @@ import com.lucerna.exchange.registry.RegistryServer;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.StoredRegistry;
 import com.lucerna.exchange.registry.journal.DatabaseFiles;
+import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +45,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs the registry until the process is stopped. Every answer is already synced, so it needs no shutdown step. */
-@Command(name = "registry", description = "Run the settlement registry in the foreground.")
+@Command(name = "registry", description = "Run a replica of the settlement registry in the foreground.")
 public final class RegistryCommand implements Subcommand, Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(RegistryCommand.class);
 
@@ -51,6 +53,12 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
 
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "The replica. Default: the first whose key is on this host.")
+    private @Nullable Integer requestedId;
 
     @Option(
             names = "--backup-to",
@@ -61,13 +69,13 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--accept-loss",
             description =
-                    "Instead of serving, lets a registry whose two copies are old, and which may be running, go on without the later entries.")
+                    "Instead of serving, lets the running registry go on without the entries that no replica and no operator has.")
     private boolean isLossAccepted;
 
     @ArgGroup(
             exclusive = false,
             heading = "With --accept-loss, if no operator has a receipt; 'lucerna restore' prints both:%n")
-    private @Nullable CreditedDeposits creditedDeposits;
+    private @Nullable DepositOptions creditedDeposits;
 
     @Option(
             names = "--confirm-journal",
@@ -79,7 +87,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
     private @Nullable CommandSpec spec;
 
     /** The deposits in the exchange's state. */
-    static final class CreditedDeposits {
+    static final class DepositOptions {
         @Option(
                 names = "--deposit-cursor",
                 required = true,
@@ -98,8 +106,9 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Deployment deployment = deploymentOption.loadDeployment();
-        Path databaseFile =
-                deployment.getDataDirectory(Deployment.REGISTRY_NAME).resolve(SqliteRegistry.DATABASE_FILE_NAME);
+        int replicaId = selectReplicaId(deployment);
+        String nodeName = RegistryReplicas.getNodeName(replicaId);
+        Path databaseFile = deployment.getDataDirectory(nodeName).resolve(SqliteRegistry.DATABASE_FILE_NAME);
         if (Stream.of(isLossAccepted, isJournalConfirmed, backupFile != null)
                         .filter(isSet -> isSet)
                         .count()
@@ -110,17 +119,19 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
             throw new UserInputException("--deposit-cursor and --deposited-total need --accept-loss");
         }
         try {
-            if (isLossAccepted) {
-                acceptLoss(deployment, databaseFile);
-            } else if (isJournalConfirmed) {
-                try (HttpRegistry registry = HttpRegistry.createClient(deployment, Deployment.REGISTRY_NAME)) {
-                    registry.confirmJournal();
+            if (isLossAccepted || isJournalConfirmed) {
+                try (HttpRegistry registry = HttpRegistry.createClient(deployment, nodeName)) {
+                    if (isLossAccepted) {
+                        acceptLoss(registry);
+                    } else {
+                        registry.confirmJournal();
+                    }
                 }
             } else if (backupFile == null) {
                 deployment.checkSettingsTables();
-                serveRegistry(deployment, databaseFile);
+                serveRegistry(deployment, replicaId);
             } else if (Files.exists(databaseFile) && !Files.exists(backupFile)) {
-                writeBackup(deployment, databaseFile, backupFile);
+                DatabaseFiles.copyDatabase(databaseFile, backupFile);
             } else {
                 throw new UserInputException(databaseFile + " must exist, and --backup-to=" + backupFile + " must not");
             }
@@ -130,53 +141,43 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         return 0;
     }
 
-    private void acceptLoss(Deployment deployment, Path databaseFile) {
-        try (StoredRegistry stored = openRegistry(deployment, databaseFile)) {
-            stored.catchUp();
-            List<String> report = creditedDeposits == null
-                    ? stored.getRegistry().acceptLoss()
-                    : stored.getRegistry()
-                            .acceptLoss(creditedDeposits.cursor, Decimals.toCashUnits(creditedDeposits.total));
-            report.forEach(Objects.requireNonNull(spec).commandLine().getOut()::println);
+    private void acceptLoss(HttpRegistry registry) {
+        registry.acceptLoss(
+                        creditedDeposits == null
+                                ? CreditedDeposits.NONE
+                                : new CreditedDeposits(
+                                        creditedDeposits.cursor, Decimals.toCashUnits(creditedDeposits.total)))
+                .forEach(Objects.requireNonNull(spec).commandLine().getOut()::println);
+    }
+
+    private int selectReplicaId(Deployment deployment) {
+        int replicaCount = RegistryReplicas.listReplicas(deployment).size();
+        if (requestedId == null) {
+            return IntStream.range(0, replicaCount)
+                    .filter(id -> Files.exists(deployment.getTlsKeyFile(RegistryReplicas.getNodeName(id))))
+                    .findFirst()
+                    .orElse(0);
         }
-    }
-
-    private void writeBackup(Deployment deployment, Path databaseFile, Path targetFile) {
-        try {
-            DatabaseFiles.copyDatabase(databaseFile, targetFile);
-        } catch (UserInputException e) {
-            Objects.requireNonNull(spec)
-                    .commandLine()
-                    .getErr()
-                    .println("warning: " + e.getMessage()
-                            + "; copying the mirror instead. A restart of the registry repairs a damaged file.");
-            MirrorLocation.copyMirror(deployment, targetFile);
+        if (requestedId < 0 || requestedId >= replicaCount) {
+            throw new UserInputException("--id=" + requestedId + " is outside [0, " + (replicaCount - 1) + "]");
         }
+        return requestedId;
     }
 
-    private static StoredRegistry openRegistry(Deployment deployment, Path databaseFile) {
-        return new StoredRegistry(
-                databaseFile,
-                MirrorLocation.openMirror(deployment),
-                deployment.getKeys(Deployment.REGISTRY_NAME).getDatabaseMarker(),
-                RegistryGenesis.loadGenesis(deployment));
-    }
-
-    private static void serveRegistry(Deployment deployment, Path databaseFile) throws InterruptedException {
+    private static void serveRegistry(Deployment deployment, int replicaId) throws InterruptedException {
         Logging.enableServerLogs();
-        ExchangeConfig.RegistryConfig config = deployment.exchange().registry();
+        RegistryReplicas.Replica config =
+                RegistryReplicas.listReplicas(deployment).get(replicaId);
         var statusAddress = new InetSocketAddress(config.host(), config.statusPort());
-        try (StoredRegistry stored = openRegistry(deployment, databaseFile);
+        try (StoredRegistry stored = StoredRegistry.openReplica(
+                        deployment, replicaId, RegistryGenesis.loadGenesis(deployment, replicaId));
                 // The ports are bound first, so a second process exits before it opens a file.
                 var server = new RegistryServer(
                         stored,
-                        config.resolveAddress(),
-                        RegistryServer.createTlsContext(deployment, Deployment.REGISTRY_NAME));
+                        new InetSocketAddress(config.host(), config.port()),
+                        RegistryServer.createTlsContext(deployment, RegistryReplicas.getNodeName(replicaId)));
                 var telemetry = new TelemetryServer(
-                        statusAddress,
-                        createMetrics(stored),
-                        stored.getRegistry()::isHealthy,
-                        () -> formatStatus(stored))) {
+                        statusAddress, createMetrics(stored), stored::isReady, () -> formatStatus(stored))) {
             LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
             catchUpPeriodically(stored);
         }
@@ -187,13 +188,12 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
             try {
                 stored.catchUp();
                 if (!lastFailure.isEmpty()) {
-                    LOGGER.info("both copies of the journal are up to date");
+                    LOGGER.info("the journal is available");
                 }
                 lastFailure = "";
             } catch (RegistryUnavailableException e) {
                 if (!lastFailure.equals(e.toString())) {
-                    LOGGER.warn(
-                            "changes are refused until both copies of the journal are available: {}", e.getMessage());
+                    LOGGER.warn("the journal is unavailable: {}", e.getMessage());
                 }
                 lastFailure = e.toString();
             }
@@ -210,11 +210,12 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
 
     private static String formatStatus(StoredRegistry stored) {
         SqliteRegistry registry = stored.getRegistry();
-        boolean isHealthy = registry.isHealthy();
+        boolean isReady = stored.isReady();
         return findStatus(registry)
                 .map(RegistryJson.MAPPER::<ObjectNode>valueToTree)
                 .orElseGet(RegistryJson.MAPPER::createObjectNode)
-                .put("ready", isHealthy)
+                .put("ready", isReady)
+                .put("isLeader", stored.isLeader())
                 .set("alarms", RegistryJson.MAPPER.valueToTree(stored.listAlarms()))
                 .toString();
     }
@@ -225,12 +226,10 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         var metrics = new Metrics();
         metrics.registerGauge(
                 "registry_is_healthy",
-                "1 while both copies of the journal are up to date and confirmed, and a majority of the operators stores receipts",
-                () -> stored.isAcceptingChanges() ? 1 : 0);
+                "1 while this replica is ready and has no alarm",
+                () -> stored.isReady() && stored.listAlarms().isEmpty() ? 1 : 0);
         metrics.registerGauge(
-                "registry_copied_entries",
-                "Journal entries that one copy lacked and received from the other",
-                stored::getCopiedEntryCount);
+                "registry_is_leader", "1 while this replica answers requests", () -> stored.isLeader() ? 1 : 0);
         List.of(
                         new StatusGauge(
                                 "registry_latest_epoch", "The highest registered epoch", RegistryStatus::latestEpoch),

@@ -12,7 +12,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
@@ -29,34 +28,18 @@ public final class DatabaseFiles {
 
     /** Writes a consistent copy of {@code file}, which may be in use. {@code targetFile} appears only once it is verified. */
     public static void copyDatabase(Path file, Path targetFile) {
-        writeVerifiedFile(file, targetFile, partialFile -> {
-            try (Database source = openInStoredMode(file)) {
-                source.executeUpdate("VACUUM INTO ?", partialFile.toString());
-            }
-        });
-    }
-
-    /** As {@link #copyDatabase}, for a journal on another host. It closes {@code source}. */
-    public static void copyJournal(Journal source, String exchangeId, Path targetFile) {
-        writeVerifiedFile(source, targetFile, partialFile -> {
-            try (var copies = new MirroredJournal(new FileJournal(partialFile, exchangeId), source)) {
-                copies.synchronizeCopies();
-            }
-        });
-    }
-
-    private static void writeVerifiedFile(Object source, Path targetFile, Consumer<Path> writer) {
         Path partialFile = addSuffix(targetFile.toAbsolutePath(), ".partial");
         deleteDatabase(partialFile);
         try {
-            writer.accept(partialFile);
+            try (Database source = openInStoredMode(file)) {
+                source.executeUpdate("VACUUM INTO ?", partialFile.toString());
+            }
             verifyCopy(partialFile);
             syncPath(partialFile);
-            deleteFiles(partialFile, List.of("-journal"));
             renameDatabase(partialFile, targetFile);
         } catch (RuntimeException e) {
             deleteDatabase(partialFile);
-            throw new UserInputException("no backup was written of source=" + source + ": " + e.getMessage(), e);
+            throw new UserInputException("no backup was written of source=" + file + ": " + e.getMessage(), e);
         }
     }
 
@@ -78,12 +61,9 @@ public final class DatabaseFiles {
     }
 
     private static void deleteDatabase(Path file) {
-        deleteFiles(file, FILE_SUFFIXES);
-    }
 
-    private static void deleteFiles(Path file, List<String> suffixes) {
         try {
-            for (String suffix : suffixes) {
+            for (String suffix : FILE_SUFFIXES) {
                 Files.deleteIfExists(addSuffix(file, suffix));
             }
         } catch (IOException e) {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A journal in one file. The file is verified when it is opened, and is opened again after any failure. A damaged file is
- * renamed and replaced by an empty journal, which then catches up from the other copy.
+ * renamed and replaced by an empty journal, which then catches up from another copy.
  */
 public final class FileJournal implements Journal {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileJournal.class);
@@ -38,8 +38,8 @@ public final class FileJournal implements Journal {
     }
 
     @Override
-    public List<JournalEntry> readEntries(long skippedCount) {
-        return callJournal(opened -> opened.readEntries(skippedCount));
+    public List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments) {
+        return callJournal(opened -> opened.readEntries(skippedCount, hasAttachments));
     }
 
     @Override
@@ -50,17 +50,10 @@ public final class FileJournal implements Journal {
         });
     }
 
-    @Override
-    public synchronized boolean discardJournal(JournalHead expectedHead) {
-        if (!getHead().equals(expectedHead)) {
-            throw new RegistryUnavailableException("the journal no longer ends at " + expectedHead);
-        }
+    /** Renames the file, so that the journal is empty, and returns its new path. */
+    public synchronized Path discardJournal() {
         close();
-        LOGGER.error(
-                "file={} ends with an unconfirmed entry, and was renamed to {}",
-                file,
-                DatabaseFiles.archiveDatabase(file, "diverged"));
-        return true;
+        return DatabaseFiles.archiveDatabase(file, "diverged");
     }
 
     @Override

@@ -7,13 +7,21 @@ public interface Journal extends AutoCloseable {
     JournalHead getHead();
 
     /** Returns a page of the entries after the first {@code skippedCount}. It is empty only at the journal's end. */
-    List<JournalEntry> readEntries(long skippedCount);
+    List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments);
+
+    /** Returns whether this journal starts with the one that ends at {@code head}. */
+    default boolean containsHead(JournalHead head) {
+        return getHead().equals(head)
+                || readEntries(head.entryCount(), /* hasAttachments= */ false).stream()
+                        .limit(1)
+                        .anyMatch(entry -> entry.previousHead().equals(head));
+    }
 
     /** Appends all of {@code entries} durably, or none. The first must follow the head. */
     void appendEntries(List<JournalEntry> entries);
 
-    /** Moves the entries, which must end at {@code expectedHead}, out of this journal. Returns false if it does not support that. */
-    default boolean discardJournal(JournalHead expectedHead) {
+    /** Returns whether this journal gets back the entries that its disk loses. */
+    default boolean isSelfRepairing() {
         return false;
     }
 

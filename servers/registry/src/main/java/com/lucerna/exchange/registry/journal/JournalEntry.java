@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param rows the {@link TableRow}s that the transaction wrote
  * @param attachmentDigest {@link Digest#ZERO} if the transaction set no attachment
- * @param attachment empty if there is none, or if a later entry has one
+ * @param attachment empty if there is none, if a later entry has one, or if an operator returned this entry
  */
 @SuppressWarnings("ArrayRecordComponent") // Entries are compared by their heads.
 public record JournalEntry(JournalHead previousHead, byte[] rows, Digest attachmentDigest, byte[] attachment) {
@@ -26,6 +26,20 @@ public record JournalEntry(JournalHead previousHead, byte[] rows, Digest attachm
                 attachment);
     }
 
+    public static JournalEntry readFrom(CanonicalReader reader) {
+        return new JournalEntry(JournalHead.readFrom(reader), reader.readBytes(), reader.readDigest(), NO_ATTACHMENT);
+    }
+
+    /** Omits the attachment. */
+    public void writeTo(CanonicalWriter writer) {
+        previousHead.writeTo(writer);
+        writer.writeBytes(rows).writeFixed(attachmentDigest);
+    }
+
+    public JournalEntry withAttachment(byte[] value) {
+        return new JournalEntry(previousHead, rows, attachmentDigest, value);
+    }
+
     static Digest digestAttachment(byte[] attachment) {
         return attachment.length == 0 ? Digest.ZERO : Digest.computeSha256(attachment);
     }
@@ -35,14 +49,14 @@ public record JournalEntry(JournalHead previousHead, byte[] rows, Digest attachm
     }
 
     /** Returns the head of the journal that ends with this entry. */
-    JournalHead computeHead() {
+    public JournalHead computeHead() {
         MessageDigest hash = Digest.createSha256();
         hash.update(previousHead.hash().toBytes());
         hash.update(attachmentDigest.toBytes());
         return new JournalHead(previousHead.entryCount() + 1, new Digest(hash.digest(rows)));
     }
 
-    void checkFollows(JournalHead head) {
+    public void checkFollows(JournalHead head) {
         if (!previousHead.equals(head)) {
             throw new RegistryUnavailableException(
                     "the entry follows " + previousHead + ", but the journal ends at " + head);

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.registry.journal;
 
+import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteConfig;
 
 /**
- * SQL tables in a temporary database, which are rebuilt from a {@link MirroredJournal} at each start. A transaction's
- * rows become visible only once both copies hold them. Thread-safe; queries and writes need a transaction.
+ * SQL tables in a temporary database, which are rebuilt from a {@link Journal} at each start. A transaction's
+ * rows become visible only once the journal holds them. Thread-safe; queries and writes need a transaction.
  */
 public final class JournaledTables implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(JournaledTables.class);
@@ -25,10 +25,10 @@ public final class JournaledTables implements AutoCloseable {
     /** Beyond this, SQLite moves pages to a temporary file. */
     private static final int CACHE_KIB = 512 << 10;
 
-    /** Serializes the writers. Each takes this object's monitor, which queries need, only while it does not wait for a copy. */
+    /** Serializes the writers. Each takes this object's monitor, which queries need, only while it does not wait for the journal. */
     private final Object writeLock = new Object();
 
-    private final MirroredJournal journal;
+    private final Journal journal;
     private final Database database;
     private final List<TableRow> pendingRows = new ArrayList<>();
     private final LongArrayList hashPrefixes = new LongArrayList();
@@ -40,7 +40,7 @@ public final class JournaledTables implements AutoCloseable {
     private record Outcome<T>(T result, Optional<JournalEntry> entry) {}
 
     /** Creates the empty tables of the SQL script {@code schema}. {@link #catchUp} fills them. */
-    public JournaledTables(MirroredJournal journal, String exchangeId, String schema) {
+    public JournaledTables(Journal journal, String exchangeId, String schema) {
         this.journal = journal;
         appliedHead = JournalHead.createEmpty(exchangeId);
         var config = new SQLiteConfig();
@@ -49,7 +49,7 @@ public final class JournaledTables implements AutoCloseable {
         database.executeScript(schema);
     }
 
-    /** Returns false from a failure of either copy until the next successful {@link #catchUp}. */
+    /** Returns false from a failure of the journal until the next successful {@link #catchUp}. */
     public boolean isWritable() {
         return isWritable;
     }
@@ -67,10 +67,10 @@ public final class JournaledTables implements AutoCloseable {
         return hashPrefixes.getLong(Math.toIntExact(entryCount - 1));
     }
 
-    /** Makes both copies and the tables equal. No query waits for a copy meanwhile. */
+    /** Applies the entries that the tables lack. No query waits for the journal meanwhile. */
     public void catchUp() {
         try {
-            if (!journal.hasHead(appliedHead) || !isWritable) {
+            if (!journal.getHead().equals(appliedHead) || !isWritable) {
                 applyMissingEntries();
             }
         } catch (RuntimeException e) {
@@ -79,11 +79,11 @@ public final class JournaledTables implements AutoCloseable {
         }
     }
 
-    /** Runs {@code body} in one transaction. Its rows are applied to the tables once both copies hold them. */
+    /** Runs {@code body} in one transaction. Its rows are applied to the tables once the journal holds them. */
     public <T> T computeInTransaction(Supplier<T> body) {
         synchronized (writeLock) {
             Outcome<T> outcome = prepareTransaction(body);
-            outcome.entry().ifPresent(this::commitEntry);
+            outcome.entry().map(List::of).ifPresent(this::commitEntries);
             return outcome.result();
         }
     }
@@ -95,6 +95,24 @@ public final class JournaledTables implements AutoCloseable {
             throw new IllegalStateException("a read-only transaction has put a row");
         }
         return outcome.result();
+    }
+
+    /** Appends those of the consecutive {@code entries} that continue the journal. */
+    public void restoreEntries(List<JournalEntry> entries) {
+        synchronized (writeLock) {
+            List<JournalEntry> missingEntries = new ArrayList<>();
+            JournalHead head = appliedHead;
+            for (JournalEntry entry : entries) {
+                if (entry.previousHead().equals(head)) {
+                    missingEntries.add(entry);
+                    head = entry.computeHead();
+                }
+            }
+            if (!missingEntries.isEmpty()) {
+                commitEntries(missingEntries);
+                LOGGER.warn("restored lost entries up to entryCount={}", head.entryCount());
+            }
+        }
     }
 
     /** Inserts a row, or replaces the one with its primary key. */
@@ -109,8 +127,17 @@ public final class JournaledTables implements AutoCloseable {
         pendingAttachment = value;
     }
 
+    /** Returns false if no entry has set an attachment, or if the last that did was restored without it. */
+    public boolean hasAttachment() {
+        return attachment.length > 0;
+    }
+
     /** Returns the last committed attachment. */
     public byte[] getAttachment() {
+        if (!hasAttachment()) {
+            throw new RegistryUnavailableException(
+                    "the withdrawal leaves were lost; the next checkpoint replaces them");
+        }
         return attachment;
     }
 
@@ -150,13 +177,13 @@ public final class JournaledTables implements AutoCloseable {
         }
     }
 
-    private void commitEntry(JournalEntry entry) {
+    private void commitEntries(List<JournalEntry> entries) {
         if (!isWritable) {
-            throw new RegistryUnavailableException("a copy of the journal is unavailable");
+            throw new RegistryUnavailableException("the journal is unavailable");
         }
         try {
-            journal.appendEntry(entry);
-            applyEntries(List.of(entry));
+            journal.appendEntries(entries);
+            applyEntries(entries);
         } catch (RuntimeException e) {
             LOGGER.error("cannot append to the journal: {}", e.getMessage());
             isWritable = false;
@@ -166,12 +193,18 @@ public final class JournaledTables implements AutoCloseable {
 
     private void applyMissingEntries() {
         synchronized (writeLock) {
-            JournalHead head = journal.synchronizeCopies();
-            while (!appliedHead.equals(head)) {
-                List<JournalEntry> page = journal.readEntries(appliedHead.entryCount());
+            JournalHead head = journal.getHead();
+            if (head.entryCount() < appliedHead.entryCount() && journal.isSelfRepairing()) {
+                throw new RegistryUnavailableException("the journal has lost entries while in use, and catches up");
+            }
+            // The journal of a follower can grow beyond this head meanwhile.
+            for (boolean isBehind = !appliedHead.equals(head);
+                    isBehind;
+                    isBehind = appliedHead.entryCount() < head.entryCount()) {
+                List<JournalEntry> page = journal.readEntries(appliedHead.entryCount(), /* hasAttachments= */ true);
                 if (page.isEmpty() || !page.getFirst().previousHead().equals(appliedHead)) {
-                    throw new UserInputException("both copies of the journal lack confirmed entries: they end at "
-                            + head + ", expected=" + appliedHead);
+                    throw new UserInputException("the journal has lost entries while in use: it ends at " + head
+                            + ", expected=" + appliedHead + "; start this server again, and it catches up");
                 }
                 applyEntries(page);
             }
@@ -187,8 +220,8 @@ public final class JournaledTables implements AutoCloseable {
 
     private void markApplied(JournalEntry entry) {
         appliedHead = entry.computeHead();
-        hashPrefixes.addLong(ByteBuffer.wrap(appliedHead.hash().toBytes()).getLong());
-        if (entry.attachment().length > 0) {
+        hashPrefixes.addLong(appliedHead.getHashPrefix());
+        if (!entry.attachmentDigest().equals(Digest.ZERO)) {
             attachment = entry.attachment();
         }
     }

@@ -18,8 +18,11 @@ public final class MemoryJournal implements Journal {
     }
 
     @Override
-    public synchronized List<JournalEntry> readEntries(long skippedCount) {
-        return entries.stream().skip(skippedCount).toList();
+    public synchronized List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments) {
+        return entries.stream()
+                .skip(skippedCount)
+                .map(entry -> hasAttachments ? entry : entry.withAttachment(JournalEntry.NO_ATTACHMENT))
+                .toList();
     }
 
     @Override

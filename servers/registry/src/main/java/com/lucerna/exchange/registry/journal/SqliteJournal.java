@@ -47,7 +47,7 @@ final class SqliteJournal implements Journal {
     }
 
     @Override
-    public synchronized List<JournalEntry> readEntries(long skippedCount) {
+    public synchronized List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments) {
         return database.queryRows(
                 row -> new JournalEntry(
                         getHeadAt(row.getLong(1) - 1),
@@ -55,11 +55,12 @@ final class SqliteJournal implements Journal {
                         new Digest(row.getBytes(3)),
                         Objects.requireNonNullElse(row.getBytes(4), JournalEntry.NO_ATTACHMENT)),
                 """
-                SELECT number, content, attachment_digest, attachment FROM entries LEFT JOIN attachments USING (number)
+                SELECT number, content, attachment_digest, iif(?, attachment, NULL) FROM entries LEFT JOIN attachments USING (number)
                 WHERE number > ? ORDER BY number LIMIT ?
                 """,
+                hasAttachments,
                 skippedCount,
-                computePageLength(skippedCount));
+                computePageLength(skippedCount, hasAttachments));
     }
 
     @Override
@@ -71,15 +72,20 @@ final class SqliteJournal implements Journal {
     void verifyEntries() {
         JournalHead head = JournalHead.createEmpty(exchangeId);
         boolean isAttachmentIntact = true;
-        for (List<JournalEntry> page = readEntries(0); !page.isEmpty(); page = readEntries(head.entryCount())) {
+        for (List<JournalEntry> page = readEntries(0, true);
+                !page.isEmpty();
+                page = readEntries(head.entryCount(), true)) {
             for (JournalEntry entry : page) {
                 if (!entry.previousHead().equals(head)) {
                     throw new DamagedJournalException("the hash chain is invalid at entry=" + head.entryCount());
                 }
                 head = entry.computeHead();
                 if (!entry.attachmentDigest().equals(Digest.ZERO)) {
-                    isAttachmentIntact =
-                            entry.attachmentDigest().equals(JournalEntry.digestAttachment(entry.attachment()));
+                    isAttachmentIntact = entry.attachment().length == 0
+                            ? database.queryLong(
+                                            "SELECT count(*) FROM attachments WHERE number = ?", -head.entryCount())
+                                    == 1
+                            : entry.attachmentDigest().equals(JournalEntry.digestAttachment(entry.attachment()));
                 }
             }
         }
@@ -104,11 +110,12 @@ final class SqliteJournal implements Journal {
                 .orElseThrow(() -> new DamagedJournalException("entry=" + entryCount + " is missing"));
     }
 
-    private int computePageLength(long skippedCount) {
-        List<Long> entrySizes = database.queryRows(row -> row.getLong(1), """
-                SELECT length(content) + coalesce(length(attachment), 0) FROM entries LEFT JOIN attachments USING (number)
+    private int computePageLength(long skippedCount, boolean hasAttachments) {
+        List<Long> entrySizes =
+                database.queryRows(row -> row.getLong(1), """
+                SELECT length(content) + ? * coalesce(length(attachment), 0) FROM entries LEFT JOIN attachments USING (number)
                 WHERE number > ? ORDER BY number LIMIT ?
-                """, skippedCount, MAX_PAGE_LENGTH);
+                """, hasAttachments, skippedCount, MAX_PAGE_LENGTH);
         int entryCount = 0;
         long pageBytes = 0;
         for (long entryBytes : entrySizes) {
@@ -129,9 +136,11 @@ final class SqliteJournal implements Journal {
                 head.hash().toBytes(),
                 entry.attachmentDigest().toBytes(),
                 entry.rows());
-        if (entry.attachment().length > 0) {
+        if (!entry.attachmentDigest().equals(Digest.ZERO)) {
+            // A negative number records that the entry came without its attachment, which tells that from damage.
+            long number = entry.attachment().length == 0 ? -head.entryCount() : head.entryCount();
             database.executeUpdate("DELETE FROM attachments");
-            database.executeUpdate("INSERT INTO attachments VALUES (?, ?)", head.entryCount(), entry.attachment());
+            database.executeUpdate("INSERT INTO attachments VALUES (?, ?)", number, entry.attachment());
         }
     }
 }

@@ -1,4 +1,4 @@
-/** The registry's durable state: a hash-chained journal in two copies, and the tables derived from it. */
+/** The registry's durable state: a hash-chained journal, and the tables derived from it. */
 @NullMarked
 package com.lucerna.exchange.registry.journal;
 

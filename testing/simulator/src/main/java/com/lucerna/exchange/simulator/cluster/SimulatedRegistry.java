@@ -8,8 +8,9 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
-import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.JournalPage;
+import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -32,7 +33,7 @@ public final class SimulatedRegistry implements AutoCloseable {
             EnumSet.of(RefusalCode.CONFLICTING_CHECKPOINT, RefusalCode.INCONSISTENT_CHECKPOINT);
 
     private final RegistryGenesis genesis;
-    private final List<MemoryJournal> journalCopies;
+    private final MemoryJournal journal;
     private final Verdict verdict;
     private final RandomGenerator random;
     private SqliteRegistry registry;
@@ -49,13 +50,12 @@ public final class SimulatedRegistry implements AutoCloseable {
                 DeploymentIdentities.describeCluster(initialCluster),
                 new Digest(identity.getMasterSecret()),
                 true);
-        journalCopies = List.of(new MemoryJournal(genesis.exchangeId()), new MemoryJournal(genesis.exchangeId()));
+        journal = new MemoryJournal(genesis.exchangeId());
         registry = startRegistry();
     }
 
     private SqliteRegistry startRegistry() {
-        var started =
-                new SqliteRegistry(new MirroredJournal(journalCopies.getFirst(), journalCopies.getLast()), genesis);
+        var started = new SqliteRegistry(journal, genesis);
         started.catchUp();
         return started;
     }
@@ -112,13 +112,19 @@ public final class SimulatedRegistry implements AutoCloseable {
         return () -> outageCount--;
     }
 
-    /** Restarts the registry with an empty or an old disk under one copy of its journal, and starts an outage. */
+    /** Restarts the registry with an empty or an old disk and returns the entries as an operator does, and starts an outage. */
     public Runnable restartWithLostEntries(boolean isWiped) {
         List<Object> confirmedState = List.of(registry.getStatus(), registry.getClusters());
+        JournalReceipt receipt = registry.renewReceipt(JournalReceipt.NONE);
+        JournalPage page = registry.getJournalPage(0, receipt.entryCount());
         registry.close();
-        MemoryJournal copy = journalCopies.get(random.nextInt(journalCopies.size()));
-        copy.truncateEntries(isWiped ? 0 : random.nextLong(copy.getHead().entryCount()));
+        journal.truncateEntries(isWiped ? 0 : random.nextLong(receipt.entryCount()));
         registry = startRegistry();
+        try {
+            registry.renewReceipt(receipt);
+        } catch (RegistryUnavailableException _) {
+            registry.restoreJournal(List.of(page));
+        }
         List<Object> recoveredState = List.of(registry.getStatus(), registry.getClusters());
         if (!recoveredState.equals(confirmedState)) {
             verdict.report(

@@ -11,6 +11,7 @@ import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.simulator.check.Checks;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +56,13 @@ final class Treasury {
                         ++requestId, List.of(new Grant(trader.accountId, 0, amount))));
                 checks.transfers.recordDeposit(trader.accountId, amount);
             }
-            case 1 -> claimLatest(trader);
+            case 1 -> {
+                try {
+                    claimLatest(trader);
+                } catch (RegistryUnavailableException _) {
+                    // A restored registry has no proofs until the next checkpoint.
+                }
+            }
             default -> {
                 if (!proofs.isEmpty()) {
                     claim(proofs.get(random.nextInt(proofs.size())));

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.MirrorConfig;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
-import com.lucerna.exchange.registry.HttpJournal;
+import com.lucerna.exchange.registry.journal.JournalHead;
+import com.lucerna.exchange.settlement.JsonHttpClient;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -31,7 +32,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Deploys and upgrades an exchange in which every server holds its own keys. */
 final class SeparateHostsTest {
     private static final String[] NODE_NAMES = {
-        "registry", "registry-mirror", "gateway-0", "archive-0", "operator-1-0", "operator-1-1", "operator-1-2"
+        "registry",
+        "registry-1",
+        "registry-2",
+        "gateway-0",
+        "archive-0",
+        "archive-1",
+        "operator-1-0",
+        "operator-1-1",
+        "operator-1-2"
     };
 
     private SeparateHosts hosts;
@@ -42,7 +51,7 @@ final class SeparateHostsTest {
         hosts.runCommand(
                 ADMINISTRATOR_NAME,
                 0,
-                "init --base-port 0 --epoch-s 2 --election-timeout-ms 300 --registry 127.0.0.2 --registry-mirror 127.0.0.3"
+                "init --base-port 0 --epoch-s 2 --election-timeout-ms 300 --registry 127.0.0.2,127.0.0.3,127.0.0.5"
                         + " --gateways 127.0.0.4 --operators 127.0.1.1,127.0.1.2,127.0.1.3"
                         + hosts.generateKeys(NODE_NAMES));
         hosts.installAndStart(NODE_NAMES);
@@ -64,7 +73,7 @@ final class SeparateHostsTest {
                     .doesNotContainPattern("WARN(?! huge pages)");
         }
         assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "doctor")).contains("signing keys of operators=[]");
-        checkRegistryRecoversFromItsMirror();
+        checkRegistryRecoversFromTheOtherReplicas();
         checkForgedCertificatesAreRejected();
 
         hosts.startSecondGeneration();
@@ -82,7 +91,7 @@ final class SeparateHostsTest {
                 .contains("NOT_APPROVED", "operatorIds=[2]");
 
         approveUpgrade();
-        checkAbortWithoutTheMirror();
+        checkAbortWithoutTwoReplicas();
         approveUpgrade();
         hosts.completeUpgrade();
         hosts.runCommand(ADMINISTRATOR_NAME, 0, "admin create-account");
@@ -96,13 +105,14 @@ final class SeparateHostsTest {
                         + hosts.readFingerprint("operator-2-1", 2));
     }
 
-    private void checkAbortWithoutTheMirror() {
+    private void checkAbortWithoutTwoReplicas() {
         hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade announce --epoch 1000");
-        hosts.getCluster("registry-mirror").close();
+        hosts.getCluster("registry-1").close();
+        hosts.getCluster("registry-2").close();
 
         hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade abort");
 
-        hosts.startServers("registry-mirror");
+        hosts.startServers("registry-1", "registry-2");
         var upgrade = new Upgrade(hosts.getCluster(ADMINISTRATOR_NAME));
         Waits.waitUntil(
                 "the registry has the abort",
@@ -111,9 +121,11 @@ final class SeparateHostsTest {
         hosts.waitForStage(UpgradeStatus.Stage.ABORTED);
     }
 
-    private void checkRegistryRecoversFromItsMirror() {
+    private void checkRegistryRecoversFromTheOtherReplicas() {
         hosts.getCluster("registry").close();
         assertThat(hosts.runCommand("operator-1-0", 1, "doctor")).contains("FAIL link to registry", "failed_count=1");
+        assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "wallet --account 3 --fund 7"))
+                .contains("wallet_balance=7.000000");
         IoUtil.delete(hosts.getDirectory("registry").resolve("data").toFile(), false);
         hosts.startServers("registry");
         assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "wallet --account 2"))
@@ -138,17 +150,17 @@ final class SeparateHostsTest {
         authority
                 .issueCertificate(Node.REGISTRY.getIdentity(), List.of())
                 .save(administrator.getCertificateFile("forged"), administrator.getTlsKeyFile("forged"));
-        assertThatThrownBy(() -> readMirrorEntryCount(administrator, "forged"))
+        assertThatThrownBy(() -> readReplicaEntryCount(administrator, "forged"))
                 .isInstanceOf(RegistryUnavailableException.class);
-        assertThat(readMirrorEntryCount(hosts.loadDeployment("registry"), "registry"))
+        assertThat(readReplicaEntryCount(hosts.loadDeployment("registry"), "registry"))
                 .isPositive();
     }
 
-    private static long readMirrorEntryCount(Deployment deployment, String nodeName) {
-        try (var mirror = new HttpJournal(
-                MirrorConfig.findConfig(deployment).orElseThrow().createUri(),
-                RegistryTls.createClientContext(deployment, nodeName, RegistryTls.MIRROR_SUBJECT))) {
-            return mirror.getHead().entryCount();
+    private static long readReplicaEntryCount(Deployment deployment, String nodeName) {
+        try (var replica = new JsonHttpClient(
+                RegistryReplicas.listReplicas(deployment).get(1).createUri(),
+                RegistryTls.createClientContext(deployment, nodeName))) {
+            return replica.getResource("head", JournalHead.class).entryCount();
         }
     }
 }

@@ -54,16 +54,19 @@ final class KeyCustodyUpgradeTest {
             hosts.runCommand(
                     ADMINISTRATOR_NAME,
                     0,
-                    "bundle registry --registry-mirror 127.0.0.3" + hosts.generateKeys("registry", "registry-mirror"));
-            hosts.runCommand("registry-mirror", 0, "host install " + hosts.getBundle("registry-mirror"));
+                    "bundle registry --registry 127.0.0.1,127.0.0.3,127.0.0.5"
+                            + hosts.generateKeys("registry", "registry-1", "registry-2"));
+            for (String name : List.of("registry-1", "registry-2")) {
+                hosts.runCommand(name, 0, "host install " + hosts.getBundle(name));
+            }
             hosts.runCommand(
                     "registry",
                     0,
                     "host install " + hosts.getBundle("registry") + " --fingerprint "
-                            + hosts.readFingerprint("registry-mirror", 1));
+                            + hosts.readFingerprint("registry-1", 1));
             hosts.getCluster("registry").killNode(Node.REGISTRY);
             hosts.getCluster("registry").setLauncher(Node.REGISTRY, JavaLauncher.forThisBuild());
-            hosts.startServers("registry", "registry-mirror");
+            hosts.startServers("registry", "registry-1", "registry-2");
             hosts.startSecondGeneration();
             hosts.waitForStage(UpgradeStatus.Stage.AWAITING_ARCHIVE);
             assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade announce"))

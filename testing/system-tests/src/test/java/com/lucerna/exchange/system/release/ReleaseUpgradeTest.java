@@ -15,12 +15,16 @@ import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -178,6 +182,11 @@ final class ReleaseUpgradeTest {
 
     @Test
     void opensReleasedDataByColdStart() {
+        // The live upgrade keeps the single replica.
+        DeploymentBuilder.setRegistryHosts(
+                Deployment.load(directory),
+                Collections.nCopies(3, DeploymentPlan.LOOPBACK),
+                Provisioner.createProvisioner(null));
         CURRENT.runCommand(directory, "cluster up");
         assertThat(readRulesVersion()).isEqualTo(version.rulesVersion);
         assertThat(CURRENT.runCommand(directory, "cluster status"))

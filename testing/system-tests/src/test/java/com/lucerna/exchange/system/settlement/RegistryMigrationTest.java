@@ -9,9 +9,10 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.StoredRegistry;
-import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.JournalPage;
+import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.Registry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,11 +62,22 @@ class RegistryMigrationTest {
                     .allMatch(registry.getClusters()::verifyCertificate);
         }
         assertThat(restartAndClaim()).isEqualTo(RecordedDataTest.WITHDRAWN_AMOUNT);
+        JournalReceipt receipt;
+        JournalPage page;
+        try (StoredRegistry stored = openRegistry(directory)) {
+            receipt = stored.getRegistry().renewReceipt(JournalReceipt.NONE);
+            page = stored.getRegistry().getJournalPage(0, receipt.entryCount());
+        }
         Files.write(databaseFile, original);
+        try (StoredRegistry stored = openRegistry(directory)) {
+            assertThatThrownBy(() -> stored.getRegistry().renewReceipt(receipt))
+                    .hasMessageContaining("lacks confirmed entries");
+            stored.getRegistry().restoreJournal(List.of(page));
+        }
         assertThat(restartAndClaim()).isZero();
 
         Files.delete(databaseFile);
-        Files.delete(directory.resolve("mirror.db"));
+
         assertThatThrownBy(this::restartAndClaim).hasMessageContaining("restore it from a backup");
     }
 
@@ -126,15 +138,20 @@ class RegistryMigrationTest {
         String exchangeId = deployment.exchange().exchangeId();
         var stored = new StoredRegistry(
                 directory.resolve(SqliteRegistry.DATABASE_FILE_NAME),
-                new FileJournal(directory.resolve("mirror.db"), exchangeId),
                 directory.resolve("marker"),
                 new RegistryGenesis(
                         exchangeId,
                         VerifyingKey.fromString(deployment.exchange().adminPublicKey()),
                         DeploymentIdentities.describeCluster(deployment.loadCluster(1)),
                         Digest.ZERO,
-                        false));
+                        false),
+                local -> () -> local);
         stored.catchUp();
+        List<String> alarms = stored.listAlarms();
+        if (!alarms.isEmpty()) {
+            stored.close();
+            throw new IllegalStateException(alarms.getFirst());
+        }
         return stored;
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.faults.DivergentOperator;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.JavaLauncher;
@@ -154,14 +153,13 @@ class SnapshotRecoveryTest {
         trading.closeTraders();
         trading.cluster.close();
         trading.exchange.listFollowers(survivor).forEach(new ProcessFaults(trading.cluster)::wipeDisk);
-        for (String nodeName : List.of(Deployment.REGISTRY_NAME, MirrorConfig.NODE_NAME)) {
-            Path file = trading.exchange
-                    .getDeployment()
-                    .getDataDirectory(nodeName)
-                    .resolve(SqliteRegistry.DATABASE_FILE_NAME);
-            Files.copy(registryBackup, file, StandardCopyOption.REPLACE_EXISTING);
-            Files.deleteIfExists(file.resolveSibling(file.getFileName() + "-journal"));
-        }
+
+        Path file = trading.exchange
+                .getDeployment()
+                .getDataDirectory(Deployment.REGISTRY_NAME)
+                .resolve(SqliteRegistry.DATABASE_FILE_NAME);
+        Files.copy(registryBackup, file, StandardCopyOption.REPLACE_EXISTING);
+        Files.deleteIfExists(file.resolveSibling(file.getFileName() + "-journal"));
         trading.cluster.startNode(Node.REGISTRY);
         trading.cluster.waitUntilReady(List.of(Node.REGISTRY));
 
@@ -171,9 +169,11 @@ class SnapshotRecoveryTest {
                         .expectFailure())
                 .contains("--accept-loss --deposit-cursor");
         Files.move(movedReceiptFile, receiptFile);
+        Path journalFile = dataDirectory.resolve("registry-journal");
+        Path movedJournalFile = Files.move(journalFile, directory.resolve("journal"));
         assertThat(trading.runCommand("restore", survivor.getName(), "--accept-loss")
                         .expectFailure())
-                .contains("lack confirmed entries");
+                .contains("lacks confirmed entries");
 
         Path lostReceiptFile = trading.exchange
                 .getDeployment()
@@ -181,9 +181,7 @@ class SnapshotRecoveryTest {
                 .resolve("lost-receipt.json");
         Waits.waitUntil(
                 "the registry has saved the receipt", TestExchange.TIMEOUT, () -> Files.exists(lostReceiptFile));
-        assertThat(trading.runCommand("registry", "--accept-loss").expectSuccess())
-                .contains("restored deposit_number");
-        trading.cluster.waitUntilReady(List.of(Node.REGISTRY));
+        Files.move(movedJournalFile, journalFile);
         trading.runCommand("restore", survivor.getName(), "--accept-loss").expectSuccess();
         assertThat(receiptFile).exists();
         trading.exchange.waitUntilRecovered();

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -15,6 +18,7 @@ import com.lucerna.exchange.system.cluster.TestExchange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -39,8 +43,18 @@ final class TradingExchange implements AutoCloseable {
     private long tradedLots;
 
     TradingExchange(Path directory) throws IOException {
+        this(directory, 1);
+    }
+
+    TradingExchange(Path directory, int registryReplicaCount) throws IOException {
         Files.writeString(Files.createDirectories(directory).resolve("settings.toml"), SETTINGS);
         exchange = new TestExchange(directory, EPOCH_LENGTH_MS);
+        if (registryReplicaCount > 1) {
+            DeploymentBuilder.setRegistryHosts(
+                    exchange.getDeployment(),
+                    Collections.nCopies(registryReplicaCount, DeploymentPlan.LOOPBACK),
+                    Provisioner.createProvisioner(null));
+        }
         cluster = exchange.getCluster();
         registry = HttpRegistry.createClient(exchange.getDeployment());
     }

@@ -1,11 +1,9 @@
 package com.lucerna.exchange.system.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.registry.SqliteRegistry;
@@ -14,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -110,18 +107,13 @@ class WithdrawalTest {
         Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(Deployment.REGISTRY_NAME);
         Files.move(dataDirectory, directory.resolve("first-lost-registry"));
         trading.exchange.waitUntilRecovered();
+        // The operators return no leaves.
+        trading.tradeUntilRegistered();
         // The first claim after a start waits until the operators have confirmed the journal.
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
         trading.cluster.listOperators().forEach(trading.cluster::killNode);
-        Waits.waitUntil(
-                "the registry reports the lost majority",
-                TestExchange.TIMEOUT,
-                () -> trading.cluster
-                        .getStatusClient()
-                        .readStatus(Node.REGISTRY)
-                        .filter(status -> status.path("alarms").toString().contains("store no receipts"))
-                        .isPresent());
+        waitForAlarm(trading, "store no receipts");
         assertThat(trading.runCommand("claim", "--account", accountId).expectExitCode(5))
                 .contains("changed nothing", "needs a majority of the operators");
         trading.runCommand("registry", "--confirm-journal").expectSuccess();
@@ -132,12 +124,9 @@ class WithdrawalTest {
         trading.runCommand("registry", "--backup-to", backupFile).expectSuccess();
         trading.cluster.killNode(Node.REGISTRY);
         Files.move(dataDirectory, directory.resolve("lost-registry"));
-        Files.move(
-                trading.exchange.getDeployment().getDataDirectory(MirrorConfig.NODE_NAME),
-                directory.resolve("lost-mirror"));
+
         trading.cluster.startNode(Node.REGISTRY);
-        assertThatThrownBy(() -> trading.cluster.waitUntilReady(List.of(Node.REGISTRY)))
-                .hasMessageContaining("restore it from a backup");
+        waitForAlarm(trading, "restore it from a backup");
 
         Files.copy(
                 backupFile,
@@ -154,24 +143,17 @@ class WithdrawalTest {
         depositAndWait(trading, accountId);
         trading.cluster.listOperators().forEach(trading.cluster::killNode);
         trading.cluster.killNode(Node.REGISTRY);
-        for (String nodeName : List.of(Deployment.REGISTRY_NAME, MirrorConfig.NODE_NAME)) {
-            Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(nodeName);
-            Files.move(dataDirectory, directory.resolve("newer-" + nodeName));
-            Files.copy(backupFile, Files.createDirectory(dataDirectory).resolve(SqliteRegistry.DATABASE_FILE_NAME));
+        Deployment deployment = trading.exchange.getDeployment();
+        Path dataDirectory = deployment.getDataDirectory(Deployment.REGISTRY_NAME);
+        Files.move(dataDirectory, directory.resolve("newer-registry"));
+        Files.copy(backupFile, Files.createDirectory(dataDirectory).resolve(SqliteRegistry.DATABASE_FILE_NAME));
+        for (Node operator : trading.cluster.listOperators()) {
+            Files.delete(deployment.getDataDirectory(operator.getName()).resolve("registry-journal"));
         }
 
         trading.cluster.listOperators().forEach(trading.cluster::startNode);
         trading.cluster.startNode(Node.REGISTRY);
-        Waits.waitUntil(
-                "the registry raises its alarm",
-                TestExchange.TIMEOUT,
-                () -> trading.cluster
-                        .getStatusClient()
-                        .readStatus(Node.REGISTRY)
-                        .filter(status -> status.path("alarms")
-                                .toString()
-                                .contains("both copies of the journal lack confirmed entries"))
-                        .isPresent());
+        waitForAlarm(trading, "the journal lacks confirmed entries");
         trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectExitCode(5);
 
         trading.cluster.waitUntilReady(trading.cluster.listOperators());
@@ -179,6 +161,17 @@ class WithdrawalTest {
         trading.exchange.waitUntilRecovered();
         depositAndWait(trading, accountId);
         trading.tradeUntilRegistered();
+    }
+
+    private static void waitForAlarm(TradingExchange trading, String expectedText) {
+        Waits.waitUntil(
+                "the registry has the alarm: " + expectedText,
+                TestExchange.TIMEOUT,
+                () -> trading.cluster
+                        .getStatusClient()
+                        .readStatus(Node.REGISTRY)
+                        .filter(status -> status.path("alarms").toString().contains(expectedText))
+                        .isPresent());
     }
 
     private static void depositAndWait(TradingExchange trading, int accountId) {

@@ -28,10 +28,11 @@ public final class BundleCommand implements Subcommand, Runnable {
     private final PublicKeysOption publicKeys = new PublicKeysOption();
 
     @Option(
-            names = "--registry-mirror",
+            names = "--registry",
+            split = ",",
             paramLabel = "HOST",
-            description = "Add the registry's mirror on this host, or move it there.")
-    private @Nullable String mirrorHost;
+            description = "The hosts of the registry's 3 replicas, to add two or to move one.")
+    private @Nullable List<String> registryHosts;
 
     @Parameters(
             paramLabel = "NAME",
@@ -45,14 +46,14 @@ public final class BundleCommand implements Subcommand, Runnable {
             throw new UserInputException(
                     deployment.getAuthorityKeyFile() + " does not exist; only the administrator writes bundles");
         }
-        if (!publicKeys.isPresent() && (mirrorHost != null || !names.isEmpty())) {
-            throw new UserInputException("a NAME or --registry-mirror needs --public-keys");
+        if (!publicKeys.isPresent() && (registryHosts != null || !names.isEmpty())) {
+            throw new UserInputException("a NAME or --registry needs --public-keys");
         }
         SettingsCheck.checkAllTables(deployment);
         DeploymentBuilder.replaceKeys(
                 deployment, names.stream().map(Node::parseName).toList(), publicKeys.createProvisioner());
-        if (mirrorHost != null) {
-            DeploymentBuilder.addMirror(deployment, mirrorHost, publicKeys.createProvisioner());
+        if (registryHosts != null) {
+            deployment = DeploymentBuilder.setRegistryHosts(deployment, registryHosts, publicKeys.createProvisioner());
         }
         System.out.println("Wrote the bundles to " + Bundle.writeBundles(deployment));
     }

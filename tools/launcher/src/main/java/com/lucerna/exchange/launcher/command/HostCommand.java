@@ -34,7 +34,7 @@ public final class HostCommand implements Subcommand {
                             paramLabel = "NAME",
                             arity = "1..*",
                             description =
-                                    "operator-GENERATION-ID, gateway-ID, archive-ID, registry or registry-mirror.")
+                                    "operator-GENERATION-ID, gateway-ID, archive-ID, registry, registry-1 or registry-2.")
                     List<String> names) {
         for (Node node : names.stream().map(Node::parseName).toList()) {
             Path file = PublicKeys.getFile(outputDirectory, node);

@@ -39,8 +39,12 @@ public final class InitCommand implements Subcommand, Runnable {
     @Option(names = "--gateways", split = ",", paramLabel = "HOST", description = "One host for each gateway.")
     private List<String> gatewayHosts = Collections.nCopies(2, DeploymentPlan.LOOPBACK);
 
-    @Option(names = "--registry", paramLabel = "HOST")
-    private String registryHost = DeploymentPlan.LOOPBACK;
+    @Option(
+            names = "--registry",
+            split = ",",
+            paramLabel = "HOST",
+            description = "The hosts of the registry's 3 replicas. An exchange on one machine may have 1.")
+    private List<String> registryHosts = List.of(DeploymentPlan.LOOPBACK);
 
     @Option(
             names = "--archives",
@@ -56,12 +60,6 @@ public final class InitCommand implements Subcommand, Runnable {
 
     @Mixin
     private final SiteOption sites = new SiteOption();
-
-    @Option(
-            names = "--registry-mirror",
-            paramLabel = "HOST",
-            description = "Keeps the second copy of the registry's data. Required with --public-keys.")
-    private @Nullable String mirrorHost;
 
     @Option(
             names = "--shards",
@@ -117,7 +115,7 @@ public final class InitCommand implements Subcommand, Runnable {
         var plan = new DeploymentPlan(
                 operatorHosts,
                 gatewayHosts,
-                registryHost,
+                registryHosts.getFirst(),
                 Objects.requireNonNullElse(
                         shardCount,
                         chooseShardCount(gatewayHosts, Runtime.getRuntime().availableProcessors())),
@@ -125,17 +123,20 @@ public final class InitCommand implements Subcommand, Runnable {
                 TimeUnit.SECONDS.toMillis(epochLengthSeconds),
                 electionTimeoutMs,
                 hasFaucet);
-        if (publicKeys.isPresent() && (mirrorHost == null || mirrorHost.equals(registryHost))) {
-            throw new UserInputException("--public-keys needs --registry-mirror, on another host than the registry");
+        if (publicKeys.isPresent() && registryHosts.size() == 1) {
+            throw new UserInputException("--public-keys needs 3 hosts in --registry");
         }
         SiteLayout layout = sites.assignHosts(SiteLayout.NONE);
-        List<String> registryHosts =
-                Stream.of(registryHost, mirrorHost).filter(Objects::nonNull).toList();
+
         var hosts =
                 new ServerHosts(operatorHosts, gatewayHosts, registryHosts, chooseArchiveHosts(layout, registryHosts));
         hosts.checkSiteLoss(layout);
         Deployment deployment = DeploymentBuilder.createDeployment(
-                directory, plan, mirrorHost, hosts.archives(), publicKeys.createProvisioner());
+                directory,
+                plan,
+                registryHosts.subList(1, registryHosts.size()),
+                hosts.archives(),
+                publicKeys.createProvisioner());
         layout.saveLayout(deployment);
         System.out.println("Created exchange " + deployment.exchange().exchangeId() + " in " + deployment.directory());
         publicKeys.publishBundles(deployment);

@@ -26,6 +26,6 @@ record ServerHosts(List<String> operators, List<String> gateways, List<String> r
         layout.checkMajority("operators", operators);
         layout.checkSurvivors("gateways", gateways, 1);
         layout.checkSurvivors("archives", archives, Math.min(1, archives.size()));
-        layout.checkSurvivors("registry servers", registries, 0);
+        layout.checkMajority("registry replicas", registries);
     }
 }

@@ -57,8 +57,7 @@ public final class DoctorCommand implements Subcommand, Callable<Integer> {
         }
         RequiredLinks links = RequiredLinks.findLinks(cluster);
         List<Check> checks = new ArrayList<>(new LocalChecks(deployment).listChecks(localNodes));
-        if (localNodes.stream()
-                .anyMatch(node -> node.kind() != Node.Kind.REGISTRY && node.kind() != Node.Kind.MIRROR)) {
+        if (localNodes.stream().anyMatch(node -> node.kind() != Node.Kind.REGISTRY)) {
             checks.add(new Check("huge pages", HugePageCheck.HOST::checkSettings));
         }
         checks.addAll(new NetworkChecks(deployment)

@@ -5,6 +5,7 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.lucerna.exchange.transport.CertificateSubjects;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -45,7 +46,7 @@ record NetworkChecks(Deployment deployment) {
      */
     private String checkHandshake(RequiredLinks.Endpoint endpoint) throws IOException {
         SSLContext context = RegistryTls.createClientContext(
-                deployment, "CN=" + endpoint.node().getIdentity().formatCommonName());
+                deployment, CertificateSubjects.createSubject(endpoint.node().getIdentity()));
         try (var socket = (SSLSocket) context.getSocketFactory().createSocket()) {
             socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);

@@ -5,8 +5,7 @@ import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig.GatewayConfig;
-import com.lucerna.exchange.config.ExchangeConfig.RegistryConfig;
-import com.lucerna.exchange.config.MirrorConfig;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.settlement.ClusterHistory;
@@ -49,11 +48,9 @@ record RequiredLinks(Deployment deployment, List<ClusterDescription> clusters) {
 
     Stream<Endpoint> listServerLinks(Node node) {
         Stream<Endpoint> endpoints = switch (node.kind()) {
-            case MIRROR -> Stream.of();
             case REGISTRY ->
-                MirrorConfig.findConfig(deployment).stream()
-                        .map(mirror ->
-                                new Endpoint(Node.MIRROR, "port", mirror.host(), mirror.port(), mirror.statusPort()));
+                listRegistryPorts("peer_port", RegistryReplicas.Replica::peerPort)
+                        .filter(endpoint -> !endpoint.node().equals(node));
             case OPERATOR ->
                 listLogPorts()
                         .filter(endpoint -> endpoint.node().generation() == node.generation()
@@ -69,7 +66,7 @@ record RequiredLinks(Deployment deployment, List<ClusterDescription> clusters) {
                                 listArchivePorts())
                         .flatMap(stream -> stream);
         };
-        return node.equals(Node.MIRROR) ? endpoints : Stream.concat(Stream.of(getRegistryPort()), endpoints);
+        return Stream.concat(listRegistryPorts("port", RegistryReplicas.Replica::port), endpoints);
     }
 
     Stream<Endpoint> listAdministratorLinks() {
@@ -80,15 +77,18 @@ record RequiredLinks(Deployment deployment, List<ClusterDescription> clusters) {
                     new Endpoint(node, "web_port", gateway.host(), gateway.webPort(), gateway.statusPort()));
         });
         return Stream.of(
-                        Stream.of(getRegistryPort()),
+                        listRegistryPorts("port", RegistryReplicas.Replica::port),
                         gatewayPorts,
                         listOperatorPorts("order_port", ClusterMember::orderPort))
                 .flatMap(stream -> stream);
     }
 
-    private Endpoint getRegistryPort() {
-        RegistryConfig registry = deployment.exchange().registry();
-        return new Endpoint(Node.REGISTRY, "port", registry.host(), registry.port(), registry.statusPort());
+    private Stream<Endpoint> listRegistryPorts(String portName, ToIntFunction<RegistryReplicas.Replica> port) {
+        List<RegistryReplicas.Replica> replicas = RegistryReplicas.listReplicas(deployment);
+        return Node.listRegistryServers(deployment).stream().map(node -> {
+            RegistryReplicas.Replica replica = replicas.get(node.id());
+            return new Endpoint(node, portName, replica.host(), port.applyAsInt(replica), replica.statusPort());
+        });
     }
 
     private Stream<Endpoint> listArchivePorts() {

@@ -12,7 +12,7 @@ import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ExchangeConfig.GatewayConfig;
 import com.lucerna.exchange.config.ExchangeConfig.RegistryConfig;
-import com.lucerna.exchange.config.MirrorConfig;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
@@ -33,11 +33,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Creates a deployment and adds servers to it. Each step validates its configuration before it writes a file. */
 public final class DeploymentBuilder {
@@ -65,7 +66,7 @@ public final class DeploymentBuilder {
 
     /** Creates a deployment for this machine, without an archive. */
     public static Deployment createDeployment(Path directory, DeploymentPlan plan) {
-        return createDeployment(directory, plan, null, List.of(), Provisioner.createProvisioner(null));
+        return createDeployment(directory, plan, List.of(), List.of(), Provisioner.createProvisioner(null));
     }
 
     /** Creates a deployment, and a cluster that is not started yet and dies with this process. */
@@ -77,7 +78,7 @@ public final class DeploymentBuilder {
     public static Deployment createDeployment(
             Path directory,
             DeploymentPlan plan,
-            @Nullable String mirrorHost,
+            List<String> otherRegistryHosts,
             List<String> archiveHosts,
             Provisioner provisioner) {
         if (Deployment.isInitialized(directory)
@@ -90,7 +91,12 @@ public final class DeploymentBuilder {
                 provisioner, new PortAllocator(basePort, provisioner.hasFixedPorts()), plan.registryHost());
         SigningKey adminKey = SigningKey.generateKey(RANDOM);
         var deployment = new Deployment(directory.toAbsolutePath().normalize(), builder.planExchange(plan, adminKey));
-        Optional<MirrorConfig> mirror = Optional.ofNullable(mirrorHost).map(builder::planMirror);
+        Optional<RegistryReplicas> replicas = Optional.of(otherRegistryHosts)
+                .filter(hosts -> !hosts.isEmpty())
+                .map(hosts -> builder.planReplicas(
+                        deployment,
+                        Stream.concat(Stream.of(plan.registryHost()), hosts.stream())
+                                .toList()));
         ClusterConfig cluster =
                 builder.planCluster(plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs());
         List<ArchiveConfig> archives = mapWithIndex(archiveHosts, builder::planArchive);
@@ -98,7 +104,7 @@ public final class DeploymentBuilder {
         SettingsCheck.checkAllTables(deployment);
         writeAdministratorKeys(deployment, adminKey);
         builder.provisionNodes(deployment);
-        mirror.ifPresent(config -> TomlFiles.write(MirrorConfig.getFile(deployment), config));
+        replicas.ifPresent(config -> TomlFiles.write(RegistryReplicas.getFile(deployment), config));
         IntStream.range(0, archives.size()).forEach(id -> deployment.saveArchive(id, archives.get(id)));
         deployment.saveCluster(cluster);
         deployment.saveExchange();
@@ -148,16 +154,25 @@ public final class DeploymentBuilder {
         });
     }
 
-    /** Adds the registry's mirror as a server on {@code host}, or moves it there. */
-    public static void addMirror(Deployment deployment, String host, Provisioner provisioner) {
+    /** Gives the registry a replica on each of {@code hosts}, and returns the changed deployment. One that stays keeps its ports and key. */
+    public static Deployment setRegistryHosts(Deployment deployment, List<String> hosts, Provisioner provisioner) {
         var builder = new DeploymentBuilder(deployment, provisioner);
-        MirrorConfig planned = builder.planMirror(host);
-        MirrorConfig mirror = MirrorConfig.findConfig(deployment)
-                .filter(existing -> existing.host().equals(host))
-                .orElse(planned);
-        builder.provisionNodes(deployment);
-        TomlFiles.write(MirrorConfig.getFile(deployment), mirror);
-        builder.finishNodes(deployment);
+        RegistryReplicas config = builder.planReplicas(deployment, hosts);
+        RegistryReplicas.Replica first = config.replicas().getFirst();
+        var changed = new Deployment(
+                deployment.directory(),
+                deployment
+                        .exchange()
+                        .withRegistry(new RegistryConfig(
+                                first.host(),
+                                first.port(),
+                                first.statusPort(),
+                                deployment.exchange().registry().faucet())));
+        builder.provisionNodes(changed);
+        TomlFiles.write(RegistryReplicas.getFile(changed), config);
+        changed.saveExchange();
+        builder.finishNodes(changed);
+        return changed;
     }
 
     /** Certifies the new TLS keys of existing servers, and revokes their earlier certificates. */
@@ -219,8 +234,29 @@ public final class DeploymentBuilder {
         return cluster;
     }
 
-    private MirrorConfig planMirror(String host) {
-        return planNode(Node.MIRROR, host, port -> new MirrorConfig(FORMAT_VERSION, host, port, port + 1));
+    private RegistryReplicas planReplicas(Deployment deployment, List<String> hosts) {
+        if (hosts.size() != RegistryReplicas.REPLICATED_COUNT) {
+            throw new UserInputException(
+                    "a replicated registry needs " + RegistryReplicas.REPLICATED_COUNT + " hosts, not " + hosts);
+        }
+        if (provisioner.hasFixedPorts() && Set.copyOf(hosts).size() < hosts.size()) {
+            throw new UserInputException("the registry's replicas need different hosts, not " + hosts);
+        }
+        List<RegistryReplicas.Replica> existing = RegistryReplicas.listReplicas(deployment);
+        return new RegistryReplicas(FORMAT_VERSION, mapWithIndex(hosts, (id, host) -> {
+            if (id >= existing.size() || !existing.get(id).host().equals(host)) {
+                return planNode(
+                        Node.ofRegistry(id),
+                        host,
+                        port -> new RegistryReplicas.Replica(
+                                host, port, port + 1, ports.allocateRegistryPeerPort(host)));
+            }
+            RegistryReplicas.Replica replica = existing.get(id);
+            return existing.size() > 1
+                    ? replica
+                    : new RegistryReplicas.Replica(
+                            host, replica.port(), replica.statusPort(), ports.allocateRegistryPeerPort(host));
+        }));
     }
 
     private ArchiveConfig planArchive(int id, String host) {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.launcher.provision;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import java.net.InetSocketAddress;
@@ -45,12 +46,22 @@ public final class PortAllocator {
             allocator.usedAddresses.addAll(
                     listAddresses(status.getHostString(), status.getPort() + 1 - portCount, portCount));
         }
+        RegistryReplicas.listReplicas(deployment)
+                .forEach(replica -> allocator.usedAddresses.add(new Address(replica.host(), replica.peerPort())));
         return allocator;
     }
 
     /** Returns the first port of a new server. */
     public int allocatePorts(Node.Kind kind, String host) {
-        Block block = getBlock(kind);
+        return allocateBlock(getBlock(kind), host);
+    }
+
+    /** Returns the peer port of a replica of the registry, which a single replica does not have. */
+    int allocateRegistryPeerPort(String host) {
+        return allocateBlock(new Block(2, 1), host);
+    }
+
+    private int allocateBlock(Block block, String host) {
         int port = hasFixedPorts
                 ? basePort + block.offset()
                 : usedAddresses.stream()
@@ -67,7 +78,7 @@ public final class PortAllocator {
     private static Block getBlock(Node.Kind kind) {
         return switch (kind) {
             case REGISTRY -> new Block(0, 2);
-            case MIRROR -> new Block(2, 2);
+
             case ARCHIVE -> new Block(4, 2);
             case GATEWAY -> new Block(6, 3);
             case OPERATOR -> new Block(10, 5);

@@ -53,7 +53,7 @@ record RemoteProvisioner(Path publicKeyDirectory) implements Provisioner {
         DurableFiles.replaceFile(
                 deployment.getAuthorityCertificateFile(), authority.root().certificate(), DurableFiles.Access.PUBLIC);
         DurableFiles.deleteFile(keys.getTlsKeyFile());
-        if (node.equals(Node.REGISTRY)) {
+        if (node.kind() == Node.Kind.REGISTRY) {
             DurableFiles.replaceFile(
                     keys.getDatabaseMarker(), "This registry replaces one that has run.\n", DurableFiles.Access.PUBLIC);
         }

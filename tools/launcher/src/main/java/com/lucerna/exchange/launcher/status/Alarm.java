@@ -57,8 +57,15 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
         return node.getName() + " (" + role.toLowerCase(Locale.ROOT) + " cluster " + node.generation() + ")";
     }
 
+    private static boolean hasRegistryMajority(ClusterReport report) {
+        List<Node> replicas = report.nodes().stream()
+                .filter(node -> node.kind() == Node.Kind.REGISTRY)
+                .toList();
+        return 2 * replicas.stream().filter(report::isReady).count() > replicas.size();
+    }
+
     private static List<String> listMessages(ClusterReport report, Node node, int activeGeneration) {
-        String consequence = node.kind() == Node.Kind.REGISTRY || node.kind() == Node.Kind.MIRROR
+        String consequence = node.kind() == Node.Kind.REGISTRY && !hasRegistryMajority(report)
                 ? " Deposits, claims and checkpoints wait."
                 : "";
         JsonNode status = report.statuses().get(node);

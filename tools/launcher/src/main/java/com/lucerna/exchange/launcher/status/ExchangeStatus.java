@@ -40,7 +40,9 @@ public record ExchangeStatus(
     public static ExchangeStatus readStatus(Deployment deployment, ClusterReport report) {
         return fromReports(
                 report,
-                report.statuses().containsKey(Node.REGISTRY) ? readRecords(deployment) : List.of(),
+                report.statuses().keySet().stream().anyMatch(node -> node.kind() == Node.Kind.REGISTRY)
+                        ? readRecords(deployment)
+                        : List.of(),
                 report.hasReadyGateway() ? readMarkets(deployment) : null);
     }
 

@@ -343,10 +343,10 @@ public final class Upgrade {
     }
 
     private boolean isRegistryReadOnly() {
-        return cluster.getStatusClient()
-                .readStatus(Node.REGISTRY)
-                .filter(status -> !status.path("ready").asBoolean(true))
-                .isPresent();
+        return Node.listRegistryServers(cluster.getDeployment()).stream()
+                .flatMap(node -> cluster.getStatusClient().readStatus(node).stream())
+                .anyMatch(status -> status.path("isLeader").asBoolean(true)
+                        && !status.path("ready").asBoolean(true));
     }
 
     private boolean hasLoggedAbort(long announcementId) {

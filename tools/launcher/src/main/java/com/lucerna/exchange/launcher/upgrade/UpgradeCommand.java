@@ -62,7 +62,7 @@ public final class UpgradeCommand implements Subcommand {
             System.out.println(
                     "The registry and the archives keep their release, whose files an earlier one cannot read.");
         } else {
-            upgrade.restartNode(Node.REGISTRY, build.createLauncher());
+            upgrade.restartNodes(Node.listRegistryServers(cluster.getDeployment()), build.createLauncher());
             System.out.println("Restarted the registry.");
         }
         System.out.println("Generation " + generation + " is active.");

@@ -43,6 +43,7 @@ class InitCommandTest {
                 SITES + OPERATORS + "|site=a would leave 0 of 2 gateways",
                 SITES + OPERATORS + GATEWAYS + " --archives 127.0.0.2|site=b would leave 0 of 1 archives",
                 SITES + OPERATORS + GATEWAYS + ",127.0.0.4|host=127.0.0.4 of the gateways has no site",
+                SITES + OPERATORS + GATEWAYS + "|site=a would leave 0 of 1 registry replicas",
                 SITES + ",127.0.0.1|host=127.0.0.1 is assigned to a site twice",
                 "--site east|is not NAME=HOST",
                 "--site east=|does not match"
@@ -57,7 +58,9 @@ class InitCommandTest {
     @Test
     void placesArchivesInTwoSitesAndGroupsStatusBySite() throws IOException {
         Files.writeString(directory.resolve("settings.toml"), "[log]\npreallocated_bytes = 0\n");
-        runCommand(new InitCommand(), SITES + OPERATORS + GATEWAYS + " --base-port 0");
+        runCommand(
+                new InitCommand(),
+                SITES + OPERATORS + GATEWAYS + " --registry 127.0.0.1,127.0.0.3,127.0.0.2 --base-port 0");
         assertThatThrownBy(() -> runCommand(new ClusterCommand.SetSites(), "--site a=127.0.0.2"))
                 .hasMessageContaining("site=a would leave 1 of 3 operators");
         runCommand(new ClusterCommand.SetSites(), "--site d=127.0.0.2");

@@ -11,6 +11,7 @@ import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.MasterSecrets;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
@@ -46,13 +47,13 @@ class BundleTest {
 
     @BeforeEach
     void createDeployment() {
-        Stream.of("registry", "registry-mirror", "gateway-0").forEach(name -> generateKeys(name, name));
+        Stream.of("registry", "registry-1", "registry-2", "gateway-0").forEach(name -> generateKeys(name, name));
         generateClusterKeys(1);
         provisioner = Provisioner.createProvisioner(directory);
         administrator = DeploymentBuilder.createDeployment(
                 directory.resolve("administrator"),
                 new DeploymentPlan(BLUE_HOSTS, List.of("127.0.0.4"), "127.0.0.2", 1, 0, 1000, 100, false),
-                "127.0.0.3",
+                List.of("127.0.0.3", "127.0.0.5"),
                 List.of(),
                 provisioner);
     }
@@ -120,12 +121,22 @@ class BundleTest {
     }
 
     @Test
-    void repeatedAdditionOfTheMirrorKeepsItsPorts() {
-        var expectedAddress = Node.MIRROR.getStatusAddress(administrator);
+    void movingOneReplicaKeepsThePortsOfTheOthers() {
+        List<RegistryReplicas.Replica> expected =
+                RegistryReplicas.listReplicas(administrator).subList(1, 3);
 
-        DeploymentBuilder.addMirror(administrator, "127.0.0.3", provisioner);
+        DeploymentBuilder.setRegistryHosts(administrator, List.of("127.0.0.9", "127.0.0.3", "127.0.0.5"), provisioner);
 
-        assertThat(Node.MIRROR.getStatusAddress(administrator)).isEqualTo(expectedAddress);
+        Deployment changed = Deployment.load(administrator.directory());
+        assertThat(RegistryReplicas.listReplicas(changed).subList(1, 3)).isEqualTo(expected);
+        assertThat(changed.exchange().registry().host()).isEqualTo("127.0.0.9");
+    }
+
+    @Test
+    void refusesTwoReplicasOnOneHost() {
+        assertThatThrownBy(() -> DeploymentBuilder.setRegistryHosts(
+                        administrator, List.of("127.0.0.2", "127.0.0.3", "127.0.0.3"), provisioner))
+                .hasMessageContaining("need different hosts");
     }
 
     @Test

@@ -17,24 +17,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the registry's latest receipt durably, by which a registry that returns on old disks learns that they are old, and returns
- * the deposits and upgrades that such a registry has lost.
+ * the entries that such a registry has lost.
  */
 public final class ReceiptFile {
     /** The names of an operator's receipt files start with this. They describe the registry, so a restore keeps them. */
     public static final String NAME_PREFIX = "registry-";
 
-    /** A registry that has lost entries gets the deposits again after this many renewals, because its disks may have changed. */
+    /** A registry that has lost entries gets them again after this many renewals, because its disks may have changed. */
     private static final int FAILURES_PER_UPLOAD = 25;
 
     private final Registry registry;
     private final Path file;
-    private final DepositReceiptStore deposits;
-    private final ClusterReceiptStore clusters;
+    private final JournalCopy journal;
     private final Runnable lossListener;
     /** Null until the file is read. */
     private @Nullable JournalReceipt savedReceipt;
 
-    private JournalReceipt receiptOfClusters = JournalReceipt.NONE;
     private int failureCount;
     private boolean isWriteFailing;
 
@@ -42,17 +40,16 @@ public final class ReceiptFile {
         this(registry, dataDirectory, () -> {});
     }
 
-    /** Runs {@code lossListener} when a receipt shows that the administrator has accepted a loss of the registry's entries. */
+    /** Runs {@code lossListener} when the registry has lost entries, of which the latest may not return. */
     public ReceiptFile(Registry registry, Path dataDirectory, Runnable lossListener) {
         this.lossListener = lossListener;
         this.registry = registry;
         file = dataDirectory.resolve(NAME_PREFIX + "receipt.json");
-        clusters = new ClusterReceiptStore(registry, dataDirectory.resolve(NAME_PREFIX + "clusters.json"));
-        deposits = new DepositReceiptStore(registry, dataDirectory.resolve(NAME_PREFIX + "deposits.jsonl"));
+        journal = new JournalCopy(registry, dataDirectory.resolve(NAME_PREFIX + "journal"));
     }
 
     /**
-     * Presents the receipt, keeps the new one, and returns whether it has saved another. It presents only a synced receipt,
+     * Presents the receipt, keeps the new one, and returns whether it has saved another. It presents a receipt only once that and its entries are synced,
      * because the registry then confirms the transfers that it covers. It throws if the registry does not answer.
      */
     public boolean renewReceipt() {
@@ -62,14 +59,9 @@ public final class ReceiptFile {
         try {
             if (receipt.lossCount() != earlier.lossCount()) {
                 lossListener.run();
-                deposits.archiveReceipts(".loss-" + receipt.lossCount());
             }
-            if (!receipt.equals(earlier)) {
+            if (copyEntries(receipt) && !receipt.equals(earlier)) {
                 saveReceipt(receipt);
-            }
-            deposits.fetchReceipts(receipt.lastDepositNumber());
-            if (!receipt.equals(receiptOfClusters) && clusters.fetchReceipt()) {
-                receiptOfClusters = receipt;
             }
             isWriteFailing = false;
         } catch (IOException | UncheckedIOException e) {
@@ -82,9 +74,30 @@ public final class ReceiptFile {
         return !earlier.equals(savedReceipt);
     }
 
-    /** Presents the stored receipts and changes no file. It throws if the registry does not answer, or has lost entries. */
-    public void presentReceipts() {
+    /** Presents the stored receipt and changes no file. If the registry has lost entries, it returns those that it has, and throws. */
+    public void presentReceipt() {
         var _ = exchangeReceipt(JournalReceipt.readFile(file));
+    }
+
+    /** Returns whether {@code receipt} may be presented. */
+    private boolean copyEntries(JournalReceipt receipt) throws IOException {
+        try {
+            return receipt.entryCount() > 0 && journal.fetchEntries(receipt);
+        } catch (RegistryRefusalException e) {
+            if (e.getCode() != RefusalCode.NOT_FOUND) {
+                throw e;
+            }
+            // The registries of earlier releases serve no entries.
+            return true;
+        }
+    }
+
+    private void returnEntries() {
+        try {
+            journal.returnEntries();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the journal beside file=" + file, e);
+        }
     }
 
     private JournalReceipt exchangeReceipt(JournalReceipt earlier) {
@@ -104,8 +117,8 @@ public final class ReceiptFile {
                 throw e;
             }
             if (failureCount % FAILURES_PER_UPLOAD == 0) {
-                clusters.postReceipt();
-                deposits.postReceipts();
+                lossListener.run();
+                returnEntries();
             }
             failureCount++;
             throw e;

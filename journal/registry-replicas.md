@@ -1,0 +1,61 @@
+# Three replicas of the registry
+
+## Problem
+
+A change needed [both copies](registry-durability.md) of the journal, so the loss of either of two sites stopped deposits, claims and
+checkpoints. Beside the mirror, deposit receipts, wallet totals and cluster receipts formed a second, lossy replication protocol.
+The two had 26 recorded bugs. Most were a kind of row that the receipts did not restore, or restored twice.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Two mirrors, and a command that promotes one | A manual step, and a third protocol of our own. Not built |
+| The operators store the journal, and the registry's servers are stateless | A second server must agree with the first on each entry, which is Paxos over the operators' files, with a change of members at each upgrade. No read would work without the operators, and `restore` needs one. Not built |
+| Three replicas on `core/consensus`; the operators witness one high-water mark | Survives a site, and detects that all replicas are old. But it can then only give up the entries, which brings back [kb06](bugs/kb06-accept-loss-drops-deposit.md) and [new-registry-02](bugs/new-registry-02-backup-before-upgrade.md) |
+| The same, and each operator also keeps the committed entries | Chosen. The copy is a backup: it takes no part in agreement, and restores the exact journal, so no code depends on the kind of a row |
+
+## Design
+
+- **The journal file is the Raft snapshot.** Its format is unchanged, so migration is a copy to two new replicas. A replica copies committed entries from any other,
+  and the hash chain refuses another history. Each record carries the head, and the log keeps the last record, so an old file always shows.
+- **Raft has no witnesses here.** With them, a survivor that restarts would wait for the lost site or for every operator. A majority recovers instead, and each new leader repeats
+  the check that a restart had. An operator's receipts form one chain, so two entries of one number cannot both get a majority.
+  The cost: if one replica is lost and another is rolled back, reads can be old until the first operator presents its receipt.
+- **A read costs one round trip** to a second replica. A lease would let a paused leader answer from old tables.
+- **The first replica leads when it can.** Released servers know only its address. Forwarding would have to carry the caller's certificate and its revocation.
+- **One machine has one replica,** and no Raft. Its mirror was on the same disk, and the operators' copies cover the loss of that directory.
+- **An operator's copy is not truncated.** Any window brings back the lossy case. It stops at the volume's free space instead, which stops transfers and not trading.
+  It grew by 350 bytes for each funding.
+
+## Claims while the operators are down
+
+That cannot be safe. Such a payment is on the replicas' disks alone. If all are put back, every disk is as if it had not happened, and the
+claim is paid again. `registry --confirm-journal` remains for an administrator who accepts that.
+
+## Measurements
+
+One machine of 32 cores, shared with other work at a load of 40 to 80. `bin/audit --scenario fail_registry_replica`, with five operators, timed a funding from
+the start of each fault of the leader. Before, it waited until the fault ended.
+
+| Fault | Terminated | Killed | Isolated | Inbound cut | Power cut | Paused | Outbound cut | Disk stalled |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ms | 135 | 519 | 753 | 1,122 | 1,195 | 1,260 | 1,464 | 2,842 |
+
+Three alternating runs without faults. The operators' polls dominate a single transfer, and one synced entry at a time limits the rate.
+
+| | Mirror as a server | Three replicas |
+| --- | --- | --- |
+| Median of 60 fundings in sequence, ms | 69, 75, 79 | 72, 67, 79 |
+| Fundings a second from 64 clients | 108, 83, 73 | 112, 159, 69 |
+
+## Wrong guesses
+
+- The first leader of a new exchange could have an empty journal, because the others joined before the first replica had created it. That one now answers no peer until then.
+- A copy that ended at the peer's length missed a different history of equal or greater length. It now also checks the peer's head.
+- The other replicas read the wallet secret from the first one's key directory. Only the test with separate directories showed that.
+
+## Not done
+
+A leader that reaches its peers but no operator keeps leading, and refuses transfers with an alarm. The simulator runs one replica and the return of
+entries; the replicas' Raft is tested only on real sockets.

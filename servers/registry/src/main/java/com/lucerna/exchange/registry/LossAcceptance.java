@@ -1,0 +1,72 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.registry.journal.JournaledTables;
+import com.lucerna.exchange.settlement.CreditedDeposits;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gives up the entries that no replica and no operator has, without reusing their deposit numbers. */
+record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts) {
+    List<String> acceptLoss(CreditedDeposits credited) {
+        if (!tables.computeReadOnly(ledger::hasTotals)) {
+            throw createRefusal("the journal lacks its first entries; restore it from a backup");
+        }
+        JournalReceipt lost = tables.computeReadOnly(receipts::findLostReceipt).orElse(JournalReceipt.NONE);
+        JournalReceipt present = tables.computeReadOnly(receipts::createReceipt);
+        checkLoss(credited, lost, present);
+        CreditedDeposits target = credited.depositCursor() > lost.lastDepositNumber()
+                ? credited
+                : new CreditedDeposits(lost.lastDepositNumber(), lost.depositedTotal());
+        // Each transaction is at most as large as the largest funding, so that an operator can copy and return it.
+        for (long number = present.lastDepositNumber();
+                number < target.depositCursor();
+                number += FundingRequest.MAX_GRANT_COUNT) {
+            long laterCount = Math.max(0, target.depositCursor() - number - FundingRequest.MAX_GRANT_COUNT);
+            tables.computeInTransaction(() -> {
+                ledger.replaceLostDeposits(target.depositCursor() - laterCount, target.depositedTotal() - laterCount);
+                return true;
+            });
+        }
+        tables.computeInTransaction(() -> {
+            receipts.acceptLoss(lost);
+            return true;
+        });
+        List<String> report = new ArrayList<>();
+        if (target.depositCursor() > present.lastDepositNumber()) {
+            report.add("NOT restored deposit_numbers=" + (present.lastDepositNumber() + 1) + ".."
+                    + target.depositCursor() + " total="
+                    + Decimals.toCashAmount(target.depositedTotal() - present.depositedTotal())
+                            .toPlainString()
+                    + ": those that the exchange has credited stay credited, and the others go to the insurance fund");
+        }
+        report.add("Wallets have returned to entry_count=" + present.entryCount()
+                + ": repeat the later fundings of wallets and the later claims.");
+        return report;
+    }
+
+    private void checkLoss(CreditedDeposits credited, JournalReceipt lost, JournalReceipt present) {
+        RequestChecks.checkRange("depositCursor", credited.depositCursor(), 0, Ledger.MAX_TOTAL);
+        RequestChecks.checkRange("depositedTotal", credited.depositedTotal(), 0, Ledger.MAX_TOTAL);
+        long missingCount = credited.depositCursor() - present.lastDepositNumber();
+
+        if (missingCount <= 0 && lost.equals(JournalReceipt.NONE)) {
+            throw createRefusal("no receipt shows that the registry has lost entries");
+        }
+        if (missingCount > 0
+                && (missingCount > Integer.MAX_VALUE
+                        || credited.depositedTotal() - present.depositedTotal() < missingCount)) {
+            throw createRefusal("depositCursor=" + credited.depositCursor() + " and depositedTotal="
+                    + credited.depositedTotal() + " units do not continue the registry's lastDepositNumber="
+                    + present.lastDepositNumber() + " and depositedTotal=" + present.depositedTotal());
+        }
+    }
+
+    private static RegistryRefusalException createRefusal(String message) {
+        return new RegistryRefusalException(RefusalCode.INVALID_REQUEST, message);
+    }
+}

@@ -1,0 +1,171 @@
+package com.lucerna.exchange.registry.replication;
+
+import com.lucerna.exchange.checkpoint.CanonicalReader;
+import com.lucerna.exchange.checkpoint.CanonicalWriter;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.registry.journal.FileJournal;
+import com.lucerna.exchange.registry.journal.JournalEntry;
+import com.lucerna.exchange.registry.journal.JournalHead;
+import com.lucerna.exchange.settlement.JsonHttpClient;
+import com.lucerna.exchange.settlement.RegistryException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies committed records to one replica's journal, which is also its Raft snapshot. A record is a head and the entries that lead
+ * to it. Journals hold only committed entries, and the hash chain admits only those of one history, so a replica may copy from any
+ * other. One thread at a time uses it.
+ */
+final class JournalStateMachine implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JournalStateMachine.class);
+
+    private enum CopyResult {
+        COMPLETE,
+        UNAVAILABLE,
+        DIVERGED
+    }
+
+    private final FileJournal journal;
+    private final Map<Integer, JsonHttpClient> peersById;
+
+    /** The head in the last applied record, or null if no replica is known to have that. */
+    private @Nullable JournalHead committedHead;
+
+    JournalStateMachine(FileJournal journal, Map<Integer, JsonHttpClient> peersById) {
+        this.journal = journal;
+        this.peersById = peersById;
+    }
+
+    /** An attachment is an array of its own, so that it is not copied. Only an entry that is appended alone has one. */
+    static List<byte[]> encodeRecord(JournalHead head, List<JournalEntry> entries) {
+        var writer = new CanonicalWriter();
+        head.writeTo(writer);
+        return Stream.concat(
+                        Stream.of(
+                                writer.writeList(entries, JournalEntry::writeTo).toBytes()),
+                        entries.stream().map(JournalEntry::attachment).filter(attachment -> attachment.length > 0))
+                .toList();
+    }
+
+    /** Appends the entries that continue the journal, and leaves a gap to {@link #verifyOrRepair}. Returns false if the disk fails. */
+    boolean applyRecord(List<byte[]> record) {
+        var reader = new CanonicalReader(record.getFirst());
+        committedHead = JournalHead.readFrom(reader);
+        try {
+            JournalHead head = journal.getHead();
+            journal.appendEntries(reader.readList(JournalEntry::readFrom).stream()
+                    .dropWhile(entry -> !entry.previousHead().equals(head))
+                    .map(entry -> record.size() > 1 ? entry.withAttachment(record.getLast()) : entry)
+                    .toList());
+            return true;
+        } catch (RegistryUnavailableException e) {
+            LOGGER.error("cannot apply a record: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    /** Returns whether the journal holds the last applied record. If not, it tries a repair, and the caller replays the log. */
+    boolean verifyOrRepair(int leaderId) {
+        try {
+            JournalHead head = journal.getHead();
+            if (committedHead == null || journal.containsHead(committedHead)) {
+                return true;
+            }
+            if (head.entryCount() >= committedHead.entryCount()) {
+                throw discardJournal();
+            }
+            boolean hasLeaderHelped = peersById.containsKey(leaderId)
+                    && copyJournal(leaderId)
+                    && !journal.getHead().equals(head);
+            if (!hasLeaderHelped
+                    && copyFromAll().equals(Set.of(CopyResult.COMPLETE))
+                    && journal.getHead().equals(head)) {
+                // A leader must exist for the operators to return these entries.
+                LOGGER.error(
+                        "no replica has the entries after entryCount={}, up to {}",
+                        head.entryCount(),
+                        committedHead.entryCount());
+                committedHead = null;
+                return true;
+            }
+        } catch (RegistryUnavailableException e) {
+            LOGGER.error("cannot verify the journal: {}", e.getMessage());
+        }
+        return false;
+    }
+
+    /** Returns whether the journal now holds all that the leader's did. */
+    boolean copyJournal(int leaderId) {
+        CopyResult result = copyEntries(leaderId);
+        if (result == CopyResult.DIVERGED) {
+            throw discardJournal();
+        }
+        return result == CopyResult.COMPLETE;
+    }
+
+    /** Returns whether the journal now holds every applied entry, which takes the leader's journal or those of all other replicas. */
+    boolean copyCommittedEntries() {
+        for (Map.Entry<Integer, JsonHttpClient> peer : peersById.entrySet()) {
+            if (peer.getValue().isLeader()) {
+                return copyJournal(peer.getKey());
+            }
+        }
+        Set<CopyResult> results = copyFromAll();
+        if (results.contains(CopyResult.DIVERGED)) {
+            throw new UserInputException(
+                    "journal=" + journal
+                            + " and that of another replica have different histories; remove the one that does not belong to this deployment");
+        }
+        return !results.contains(CopyResult.UNAVAILABLE);
+    }
+
+    private Set<CopyResult> copyFromAll() {
+        return peersById.keySet().stream().map(this::copyEntries).collect(Collectors.toSet());
+    }
+
+    private CopyResult copyEntries(int peerId) {
+        JsonHttpClient peer = Objects.requireNonNull(peersById.get(peerId));
+        try {
+            // A fixed target ends the copy while the peer's journal grows.
+            JournalHead target = peer.getResource("head", JournalHead.class);
+            for (JournalHead head = journal.getHead();
+                    head.entryCount() < target.entryCount();
+                    head = journal.getHead()) {
+                List<JournalEntry> page =
+                        List.of(peer.getResource("entries/" + head.entryCount(), JournalEntry[].class));
+                if (page.isEmpty() || !page.getFirst().previousHead().equals(head)) {
+                    return page.isEmpty() ? CopyResult.UNAVAILABLE : CopyResult.DIVERGED;
+                }
+                journal.appendEntries(page);
+                LOGGER.warn(
+                        "copied entries from replicaId={} up to entryCount={}",
+                        peerId,
+                        head.entryCount() + page.size());
+            }
+            return journal.containsHead(target) ? CopyResult.COMPLETE : CopyResult.DIVERGED;
+        } catch (RegistryException e) {
+            LOGGER.debug("cannot copy from replicaId={}", peerId, e);
+            return CopyResult.UNAVAILABLE;
+        }
+    }
+
+    /** The process must end, because its tables hold the discarded entries. */
+    private UserInputException discardJournal() {
+        return new UserInputException(
+                "journal=" + journal + " and that of the other replicas have different histories. It was renamed to "
+                        + journal.discardJournal() + "; start this server again, and it catches up");
+    }
+
+    @Override
+    public void close() {
+        peersById.values().forEach(JsonHttpClient::close);
+    }
+}

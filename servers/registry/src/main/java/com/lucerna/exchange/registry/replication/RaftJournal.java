@@ -1,0 +1,166 @@
+package com.lucerna.exchange.registry.replication;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RegistryReplicas;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.registry.journal.FileJournal;
+import com.lucerna.exchange.registry.journal.Journal;
+import com.lucerna.exchange.registry.journal.JournalEntry;
+import com.lucerna.exchange.registry.journal.JournalHead;
+import com.lucerna.exchange.settlement.JsonHttpClient;
+import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.TlsCredentials;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/** The journal of one of three replicas. Reads are local, and an append goes through the Raft log. */
+public final class RaftJournal implements Journal, Replication {
+    public static final String LOG_DIRECTORY_NAME = "raft";
+
+    private final Object appendLock = new Object();
+    private final int replicaId;
+    private final List<RegistryReplicas.Replica> replicas;
+    private final TlsCredentials credentials;
+    private final Path logDirectory;
+    private final FileJournal local;
+    private final JournalStateMachine machine;
+
+    /** Null until this replica has joined the others. */
+    private volatile @Nullable ReplicaAgent agent;
+
+    private RaftJournal(Deployment deployment, int replicaId, Path logDirectory, FileJournal local) {
+        String nodeName = RegistryReplicas.getNodeName(replicaId);
+        this.replicaId = replicaId;
+        this.logDirectory = logDirectory;
+        this.local = local;
+        replicas = RegistryReplicas.listReplicas(deployment);
+        credentials = TlsCredentials.load(deployment, nodeName);
+        SSLContext tls = RegistryTls.createClientContext(deployment, nodeName);
+        machine = new JournalStateMachine(
+                local,
+                IntStream.range(0, replicas.size())
+                        .filter(id -> id != replicaId)
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                id -> id,
+                                id -> new JsonHttpClient(replicas.get(id).createUri(), tls))));
+    }
+
+    /** Returns the replication of {@code local} that {@code deployment} configures. */
+    public static Replication createReplication(Deployment deployment, int replicaId, FileJournal local) {
+        Path logDirectory = deployment
+                .getDataDirectory(RegistryReplicas.getNodeName(replicaId))
+                .resolve(LOG_DIRECTORY_NAME);
+        if (RegistryReplicas.listReplicas(deployment).size() > 1) {
+            return new RaftJournal(deployment, replicaId, logDirectory, local);
+        }
+        if (Files.exists(logDirectory)) {
+            throw new UserInputException(logDirectory + " shows that this registry has other replicas, but "
+                    + RegistryReplicas.getFile(deployment) + " is missing");
+        }
+        return () -> local;
+    }
+
+    /** A replica without an intact log has forgotten its acknowledgments, so it copies the entries before it gets a new one. */
+    @Override
+    public void joinReplicas(Runnable initializer) {
+        ReplicaAgent running = agent;
+        if (running != null) {
+            running.checkRunning();
+            return;
+        }
+        if (Files.notExists(logDirectory) || !ReplicaAgent.hasIntactLog(logDirectory)) {
+            if (!machine.copyCommittedEntries()) {
+                throw new RegistryUnavailableException(
+                        "a replica without a log needs the leader, or both other replicas");
+            }
+            if (replicaId == 0 && local.getHead().entryCount() == 0) {
+                initializer.run();
+            }
+            ReplicaAgent.replaceLog(logDirectory);
+        }
+        agent = new ReplicaAgent(replicaId, replicas, credentials, logDirectory, machine);
+    }
+
+    @Override
+    public Journal getJournal() {
+        return this;
+    }
+
+    @Override
+    public int getReplicaCount() {
+        return replicas.size();
+    }
+
+    @Override
+    public long getLeaderTerm() {
+        ReplicaAgent running = agent;
+        return running == null ? NO_TERM : running.getLeaderTerm();
+    }
+
+    @Override
+    public long confirmLeaderTerm() {
+        long term = getLeaderTerm();
+        return term != NO_TERM && Objects.requireNonNull(agent).confirmTerm(term) ? term : NO_TERM;
+    }
+
+    @Override
+    public boolean isReady() {
+        ReplicaAgent running = agent;
+        return running != null && running.isReady();
+    }
+
+    /** The others must not take the first replica's journal for empty while it may still be initialized. */
+    @Override
+    public JournalHead getHead() {
+        boolean mayInitialize = replicaId == 0 && agent == null;
+        JournalHead head = local.getHead();
+        if (mayInitialize && head.entryCount() == 0) {
+            throw new RegistryUnavailableException("the first replica has not started its journal");
+        }
+        return head;
+    }
+
+    @Override
+    public List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments) {
+        return local.readEntries(skippedCount, hasAttachments);
+    }
+
+    /** Without {@code entries}, it commits the present head, with which every replica then compares its journal. */
+    @Override
+    public void appendEntries(List<JournalEntry> entries) {
+        synchronized (appendLock) {
+            long term = getLeaderTerm();
+            if (term == NO_TERM || !Objects.requireNonNull(agent).commitRecord(term, createRecord(entries))) {
+                throw new RegistryUnavailableException(RegistryUnavailableException.NOT_LEADER);
+            }
+        }
+    }
+
+    private List<byte[]> createRecord(List<JournalEntry> entries) {
+        JournalHead head = local.getHead();
+        for (JournalEntry entry : entries) {
+            entry.checkFollows(head);
+            head = entry.computeHead();
+        }
+        return JournalStateMachine.encodeRecord(head, entries);
+    }
+
+    @Override
+    public boolean isSelfRepairing() {
+        return true;
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(machine, agent, local);
+    }
+}

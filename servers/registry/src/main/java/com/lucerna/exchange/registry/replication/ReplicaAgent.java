@@ -1,0 +1,281 @@
+package com.lucerna.exchange.registry.replication;
+
+import com.lucerna.exchange.config.RegistryReplicas;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.consensus.RaftConfig;
+import com.lucerna.exchange.consensus.RaftCore;
+import com.lucerna.exchange.consensus.RaftListener;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.storage.LogSettings;
+import com.lucerna.exchange.storage.SegmentedLog;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.BootClock;
+import com.lucerna.exchange.transport.TlsCredentials;
+import com.lucerna.exchange.volume.DirectVolume;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+import org.agrona.IoUtil;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.SystemEpochClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the Raft node of one replica, with the threads of its log. The node has no witnesses of its own: a leader accepts no change
+ * before the operators' receipts have confirmed its journal.
+ */
+final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, AutoCloseable {
+    /** Covers five round trips between distant sites, and leaves most of 5 s for the clients to find the new leader. */
+    private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
+
+    /** The servers and clients of earlier releases know only this replica's address. */
+    private static final int PREFERRED_LEADER_ID = 0;
+
+    private static final long TRANSFER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MAX_CHUNK_BYTES = 256 << 10;
+    private static final LogSettings LOG_SETTINGS =
+            new LogSettings(4 << 20, 4L << 30, 0, 8 << 20, RecordApplier.CHUNK_HEADER_BYTES + MAX_CHUNK_BYTES);
+
+    private record Chunk(int flags, int arrayLength, ByteBuffer content) {}
+
+    /** A record that the leader appends chunk by chunk. */
+    private record Proposal(long term, Queue<Chunk> chunks, CompletableFuture<Boolean> result) {}
+
+    private final int replicaId;
+
+    /** Completes with false once this agent has stopped, and exceptionally if it has failed. */
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+
+    private final AgentLoop loop = new AgentLoop("registry-raft", termination::completeExceptionally);
+    private final AgentLoop writerLoop = new AgentLoop("log-writer", termination::completeExceptionally);
+    private final AgentLoop backgroundLoop = new AgentLoop("log-background", termination::completeExceptionally);
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("registry-applier").daemon().factory());
+    private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+    private final UnsafeBuffer chunk = new UnsafeBuffer(new byte[RecordApplier.CHUNK_HEADER_BYTES + MAX_CHUNK_BYTES]);
+    private final SegmentedLog log;
+    private final ReplicaLinks links;
+    private final RaftNode raft;
+    private final TermProbes probes;
+    private final RecordApplier applier;
+    private @Nullable Proposal proposal;
+    private long proposedIndex;
+    private long nextTransferNs = System.nanoTime();
+    private volatile long leaderTerm = Replication.NO_TERM;
+    private volatile boolean isReady;
+
+    /** Starts the threads. {@code logDirectory} must hold an intact log. */
+    ReplicaAgent(
+            int replicaId,
+            List<RegistryReplicas.Replica> replicas,
+            TlsCredentials credentials,
+            Path logDirectory,
+            JournalStateMachine machine) {
+        this.replicaId = replicaId;
+        var config = new RaftConfig(replicaId, replicas.size(), Set.of(), ELECTION_TIMEOUT);
+        links = new ReplicaLinks(replicaId, replicas, loop.createNetwork(credentials), this);
+        log = SegmentedLog.open(
+                new DirectVolume(logDirectory),
+                LOG_SETTINGS,
+                0,
+                new Metrics(),
+                writerLoop::wake,
+                backgroundLoop::wake,
+                loop::wake);
+        raft = new RaftCore(
+                config, log, links, this, BootClock.INSTANCE, SystemEpochClock.INSTANCE, new SecureRandom());
+        probes = new TermProbes(config, raft, links);
+        applier = new RecordApplier(
+                raft,
+                log,
+                machine,
+                task -> executor.execute(() -> {
+                    task.run();
+                    loop.wake();
+                }));
+        writerLoop.start(log.getWriterAgent());
+        backgroundLoop.start(log.getBackgroundAgent());
+        loop.start(this);
+    }
+
+    static boolean hasIntactLog(Path directory) {
+        try (SegmentedLog log = SegmentedLog.open(
+                new DirectVolume(directory), LOG_SETTINGS, 0, new Metrics(), () -> {}, () -> {}, () -> {})) {
+            return log.getDiskCondition() == DiskCondition.INTACT;
+        }
+    }
+
+    static void replaceLog(Path directory) {
+        IoUtil.delete(directory.toFile(), /* ignoreFailures= */ false);
+        SegmentedLog.format(new DirectVolume(directory), LOG_SETTINGS);
+    }
+
+    long getLeaderTerm() {
+        return termination.isDone() ? Replication.NO_TERM : leaderTerm;
+    }
+
+    boolean isReady() {
+        return isReady && !termination.isDone();
+    }
+
+    /** Throws if a thread has failed, after which the process must stop. */
+    void checkRunning() {
+        if (termination.isCompletedExceptionally()) {
+            Throwable failure = termination.exceptionNow();
+            throw failure instanceof UserInputException refusal
+                    ? refusal
+                    : new IllegalStateException("the replication has failed", failure);
+        }
+    }
+
+    /** Returns whether a majority confirms that this replica still leads in {@code term}. */
+    boolean confirmTerm(long term) {
+        return executeCommand(result -> probes.confirmTerm(term, result));
+    }
+
+    /** Returns true once {@code record} is committed and applied, or false once {@code term} has ended. The caller serializes the calls. */
+    boolean commitRecord(long term, List<byte[]> record) {
+        Queue<Chunk> chunks = new ArrayDeque<>();
+        long remainingBytes = record.stream().mapToLong(array -> array.length).sum();
+        for (byte[] array : record) {
+            for (int offset = 0; offset < array.length; offset += MAX_CHUNK_BYTES) {
+                int length = Math.min(array.length - offset, MAX_CHUNK_BYTES);
+                remainingBytes -= length;
+                int flags = (chunks.isEmpty() ? RecordApplier.FIRST_CHUNK_FLAG : 0)
+                        | (remainingBytes == 0 ? RecordApplier.LAST_CHUNK_FLAG : 0);
+                chunks.add(new Chunk(flags, array.length, ByteBuffer.wrap(array).slice(offset, length)));
+            }
+        }
+        return executeCommand(result -> proposal = new Proposal(term, chunks, result));
+    }
+
+    private boolean executeCommand(Consumer<CompletableFuture<Boolean>> command) {
+        var result = new CompletableFuture<Boolean>();
+        commands.add(() -> command.accept(result));
+        loop.wake();
+        return (Boolean) CompletableFuture.anyOf(result, termination)
+                .exceptionally(_ -> false)
+                .join();
+    }
+
+    @Override
+    public int doWork() {
+        int workCount = links.pollLinks();
+        for (Runnable command; (command = commands.poll()) != null; workCount++) {
+            command.run();
+        }
+        applier.applyRecords();
+        raft.setElectable(applier.isHealthy());
+        probes.setElectable(replicaId, applier.isHealthy());
+        leaderTerm = applier.getVerifiedIndex() >= raft.getTermStartIndex() ? raft.getTerm() : Replication.NO_TERM;
+        isReady = applier.isHealthy() && raft.isRecovered() && raft.hasLiveLeader() && applier.getVerifiedIndex() > 0;
+        if (proposal != null) {
+            advanceProposal(proposal);
+        } else {
+            transferToPreferredLeader();
+        }
+        probes.sendProbes(leaderTerm);
+        workCount += raft.poll();
+        links.flushLinks();
+        return workCount;
+    }
+
+    /** A proposal ends only with its application or its term, so none is in the log when the next one checks the journal's head. */
+    private void advanceProposal(Proposal current) {
+
+        boolean isTermCurrent = raft.getRole() == RaftRole.LEADER && raft.getTerm() == current.term();
+        for (Chunk next;
+                isTermCurrent && (next = current.chunks().peek()) != null;
+                current.chunks().remove()) {
+            int length = next.content().capacity();
+            chunk.putByte(0, (byte) next.flags());
+            chunk.putInt(1, next.arrayLength());
+            chunk.putBytes(RecordApplier.CHUNK_HEADER_BYTES, next.content(), 0, length);
+            proposedIndex = raft.propose(chunk, 0, RecordApplier.CHUNK_HEADER_BYTES + length);
+            if (proposedIndex == RaftNode.NOT_APPENDED) {
+                return;
+            }
+        }
+        if (!isTermCurrent || applier.getVerifiedIndex() >= proposedIndex) {
+            proposal = null;
+            current.result().complete(isTermCurrent);
+        }
+    }
+
+    private void transferToPreferredLeader() {
+        if (replicaId != PREFERRED_LEADER_ID
+                && raft.isSyncingVoter(PREFERRED_LEADER_ID)
+                && probes.isElectable(PREFERRED_LEADER_ID)
+                && raft.getMatchIndex(PREFERRED_LEADER_ID) == raft.getLastIndex()
+                && System.nanoTime() - nextTransferNs >= 0) {
+            nextTransferNs = System.nanoTime() + TRANSFER_INTERVAL_NS;
+            // Only its next reply allows another attempt.
+            probes.setElectable(PREFERRED_LEADER_ID, false);
+            raft.transferLeadership(PREFERRED_LEADER_ID, "handed over to the first replica");
+        }
+    }
+
+    @Override
+    public void onLinkOpened(int peerId) {
+        raft.onLinkOpened(peerId);
+    }
+
+    @Override
+    public void onMessage(int peerId, DirectBuffer buffer, int offset, int length) {
+        if (!probes.handleMessage(peerId, buffer, offset, length)) {
+            raft.onMessage(peerId, buffer, offset, length);
+        }
+    }
+
+    @Override
+    public void onLinkClosed(int peerId) {
+        probes.setElectable(peerId, false);
+        raft.onLinkClosed(peerId);
+    }
+
+    @Override
+    public void onRoleChange(RaftRole role, long term, int leaderId) {
+        if (leaderId != RaftNode.NO_NODE) {
+            LoggerFactory.getLogger(ReplicaAgent.class)
+                    .info("replicaId={} has role={} term={} leaderId={}", replicaId, role, term, leaderId);
+        }
+    }
+
+    @Override
+    public void onLogTruncated(long firstRemovedIndex, boolean wasCommitted) {
+        if (wasCommitted) {
+            applier.replayLog();
+        }
+    }
+
+    @Override
+    public String roleName() {
+        return "registry-raft";
+    }
+
+    @Override
+    public void close() {
+        termination.complete(false);
+        if (!executor.isShutdown()) {
+            CloseHelper.closeAll(loop, writerLoop, backgroundLoop, executor::shutdownNow, executor, log);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package com.lucerna.exchange.registry.replication;
+
+import com.lucerna.exchange.consensus.RaftConfig;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftTransport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Asks the other replicas for their terms, by which a leader knows that it may answer a read (Raft dissertation §6.4). The probes
+ * also keep idle links open. Only the network's thread uses it.
+ */
+final class TermProbes {
+    private static final long IDLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A message is an int32 type, an int64 round, the sender's int64 term, and 1 if it is electable. No Raft header equals a type. */
+    private static final int REQUEST_TYPE = 0;
+
+    private static final int REPLY_TYPE = 1;
+    private static final int ROUND_OFFSET = 4;
+    private static final int TERM_OFFSET = 12;
+    private static final int ELECTABLE_OFFSET = 20;
+    private static final int MESSAGE_BYTES = 21;
+
+    private record Waiter(long term, long round, CompletableFuture<Boolean> result) {}
+
+    private final RaftConfig config;
+    private final RaftNode raft;
+    private final RaftTransport transport;
+    private final UnsafeBuffer message = new UnsafeBuffer(new byte[MESSAGE_BYTES]);
+    private final List<Waiter> waiters = new ArrayList<>();
+    private final boolean[] isElectableById;
+    private long round;
+    private long nextRoundNs = System.nanoTime();
+
+    TermProbes(RaftConfig config, RaftNode raft, RaftTransport transport) {
+        this.config = config;
+        this.raft = raft;
+        this.transport = transport;
+        isElectableById = new boolean[config.nodeCount()];
+    }
+
+    /** Completes {@code result} with whether a majority is still in {@code term} after this call. */
+    void confirmTerm(long term, CompletableFuture<Boolean> result) {
+        waiters.add(new Waiter(term, round + 1, result));
+        nextRoundNs = System.nanoTime();
+    }
+
+    boolean isElectable(int replicaId) {
+        return isElectableById[replicaId];
+    }
+
+    void setElectable(int replicaId, boolean isElectable) {
+        isElectableById[replicaId] = isElectable;
+    }
+
+    void sendProbes(long leaderTerm) {
+        waiters.removeIf(
+                waiter -> waiter.term() != leaderTerm && waiter.result().complete(false));
+        if (System.nanoTime() - nextRoundNs >= 0) {
+            nextRoundNs = System.nanoTime() + IDLE_INTERVAL_NS;
+            round++;
+            for (int peerId = 0; peerId < config.nodeCount(); peerId++) {
+                sendMessage(peerId, REQUEST_TYPE, round);
+            }
+        }
+    }
+
+    /** Returns false if the message is not of this class. */
+    boolean handleMessage(int peerId, DirectBuffer buffer, int offset, int length) {
+        int type = length == MESSAGE_BYTES ? buffer.getInt(offset) : -1;
+        if (type == REQUEST_TYPE) {
+            sendMessage(peerId, REPLY_TYPE, buffer.getLong(offset + ROUND_OFFSET));
+        } else if (type == REPLY_TYPE) {
+            long repliedRound = buffer.getLong(offset + ROUND_OFFSET);
+            long peerTerm = buffer.getLong(offset + TERM_OFFSET);
+            setElectable(peerId, buffer.getByte(offset + ELECTABLE_OFFSET) != 0);
+            // One peer and this replica are a majority of three.
+            waiters.removeIf(waiter -> waiter.round() <= repliedRound
+                    && waiter.term() == peerTerm
+                    && peerTerm == raft.getTerm()
+                    && waiter.result().complete(true));
+        }
+        return type == REQUEST_TYPE || type == REPLY_TYPE;
+    }
+
+    private void sendMessage(int peerId, int type, long messageRound) {
+        message.putInt(0, type);
+        message.putLong(ROUND_OFFSET, messageRound);
+        message.putLong(TERM_OFFSET, raft.getTerm());
+        message.putByte(ELECTABLE_OFFSET, (byte) (isElectable(config.nodeId()) ? 1 : 0));
+        transport.sendControl(peerId, message, 0, MESSAGE_BYTES);
+    }
+}

@@ -1,0 +1,260 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RegistryFixture.ACCOUNT_ID;
+import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RegistryReplicas;
+import com.lucerna.exchange.registry.journal.FileJournal;
+import com.lucerna.exchange.settlement.ClaimReceipt;
+import com.lucerna.exchange.settlement.CreditedDeposits;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.JsonHttpClient;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.settlement.Wallet;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the registry has committed survives any fault of one replica, without any operator. */
+class ReplicatedRegistryTest {
+    @TempDir
+    Path directory;
+
+    private ReplicaCluster cluster;
+    private long requestId = 1;
+    private long withdrawnTotal;
+
+    @BeforeEach
+    void createCluster() {
+        cluster = new ReplicaCluster(directory);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void catchesUpAnOldMissingEmptyOrDamagedCopy(int id) throws IOException {
+        startAndFundVault();
+        cluster.stopReplicas(id);
+        Runnable rollback = cluster.saveDisk(id);
+        Path file = cluster.getJournalFile(id);
+        byte[] oldContent = Files.readAllBytes(file);
+        List<Executable> faults = List.of(
+                () -> {},
+                rollback::run,
+                () -> Files.write(file, oldContent),
+                () -> Files.delete(file),
+                () -> Files.write(file, new byte[0]),
+                () -> Files.write(file, Arrays.copyOf(oldContent, 5000)),
+                () -> cluster.wipeDisk(id));
+
+        for (var fault : faults) {
+            assertDoesNotThrow(fault);
+            cluster.startReplicas(id);
+            checkTransfers();
+            cluster.stopReplicas(id);
+        }
+    }
+
+    @Test
+    void replicaBehindThePrunedLogCopiesTheJournalAndVotes() {
+        startAndFundVault();
+        cluster.stopReplicas(2);
+        for (int count = 0; count < 30; count++) {
+            transferFunds(cluster.waitForLeader(0));
+        }
+        cluster.startReplicas(2);
+        checkTransfers();
+        cluster.stopReplicas(0, 1);
+
+        cluster.startReplicas(0);
+
+        transferFunds(cluster.waitForLeader(0));
+    }
+
+    @Test
+    void clientFindsTheNextLeaderAndAMinorityAnswersNothing() {
+        startAndFundVault();
+        checkTransfers();
+        RegistryStatus expected = cluster.client.getStatus();
+
+        cluster.stopReplicas(0);
+        cluster.waitUntil(
+                "a survivor leads",
+                () -> cluster.getStored(1).isLeader() || cluster.getStored(2).isLeader());
+        assertThat(cluster.client.getStatus()).isEqualTo(expected);
+
+        cluster.stopReplicas(cluster.getStored(1).isLeader() ? 2 : 1);
+        assertThatThrownBy(cluster.client::getStatus).isInstanceOf(RegistryUnavailableException.class);
+    }
+
+    @Test
+    void emptyDiskFormsNoMajorityWithAReplicaThatIsBehind() {
+        startAndFundVault();
+        cluster.stopReplicas(0);
+        cluster.waitUntil(
+                "a survivor leads",
+                () -> cluster.getStored(1).isLeader() || cluster.getStored(2).isLeader());
+        transferFunds(cluster.waitForLeader(cluster.getStored(1).isLeader() ? 1 : 2));
+        cluster.stopReplicas(1, 2);
+        cluster.wipeDisk(1);
+
+        cluster.launchReplica(0);
+        cluster.launchReplica(1);
+        assertThatThrownBy(cluster.client::getStatus).isInstanceOf(RegistryUnavailableException.class);
+
+        cluster.startReplicas(2);
+        checkTransfers();
+    }
+
+    @Test
+    void replacesAJournalThatEndsWithAnEntryThatTheOthersLost() throws IOException {
+        startAndFundVault();
+        checkTransfers();
+        cluster.stopReplicas(2);
+        try (var diverging =
+                new SqliteRegistry(new FileJournal(cluster.getJournalFile(2), GENESIS.exchangeId()), GENESIS)) {
+            diverging.catchUp();
+            diverging.fundAccounts(createFunding(99));
+        }
+        transferFunds(cluster.waitForLeader(0));
+
+        cluster.launchReplica(2);
+        cluster.waitUntil("the replica exits", () -> cluster.fatalErrors.containsKey(2));
+        assertThat(cluster.getDataDirectory(2).resolve("registry.db.diverged-1"))
+                .exists();
+        cluster.stopReplicas(2);
+        cluster.startReplicas(2);
+
+        checkTransfers();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void restoresACopyThatIsDeletedWhileRunning(int id) throws IOException {
+        startAndFundVault();
+        checkTransfers();
+
+        Files.delete(cluster.getJournalFile(id));
+        cluster.waitUntil("the journal is complete", () -> {
+            try {
+                return cluster.getStored(id)
+                                        .getReplication()
+                                        .getJournal()
+                                        .getHead()
+                                        .entryCount()
+                                == cluster.getStored(2).getRegistry().getEntryCount()
+                        && cluster.getStored(id).isReady();
+            } catch (RegistryUnavailableException _) {
+                return false;
+            }
+        });
+
+        assertThat(cluster.fatalErrors).isEmpty();
+        cluster.stopReplicas(0, 1, 2);
+        cluster.wipeDisk(1 - id);
+        cluster.wipeDisk(2);
+        cluster.startReplicas(0, 1, 2);
+        checkTransfers();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 5})
+    void refusesToJoinJournalsWithDifferentHistories(int otherFundingCount) {
+        for (int id = 0; id < 2; id++) {
+            try (var registry =
+                    new SqliteRegistry(new FileJournal(cluster.getJournalFile(id), GENESIS.exchangeId()), GENESIS)) {
+                registry.catchUp();
+                for (int count = 0; count < (id == 0 ? 4 : otherFundingCount); count++) {
+                    registry.fundAccounts(createFunding(100L * id + count));
+                }
+            }
+        }
+
+        IntStream.range(0, 3).forEach(cluster::launchReplica);
+
+        cluster.waitUntil("a replica exits", () -> !cluster.fatalErrors.isEmpty());
+        assertThat(cluster.fatalErrors.values())
+                .allMatch(error -> error.getMessage().contains("different histories"));
+    }
+
+    @Test
+    void servesItsEntriesAndAdministrationOnlyToReplicas() {
+        startAndFundVault();
+        cluster.issueCertificate("operator", new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0), List.of());
+        cluster.issueCertificate("fourth", new PeerIdentity(PeerIdentity.Role.REGISTRY, 0, 3), List.of());
+        Deployment deployment = cluster.deployment;
+
+        for (SSLContext tls : List.of(
+                RegistryTls.createClientContext(deployment),
+                RegistryTls.createClientContext(deployment, "operator"),
+                RegistryTls.createClientContext(deployment, "fourth"))) {
+            try (var client = new JsonHttpClient(
+                    RegistryReplicas.listReplicas(deployment).getFirst().createUri(), tls)) {
+                assertThatThrownBy(() -> client.getResource("entries/0", Object.class))
+                        .hasMessageContaining("UNAUTHORIZED");
+                assertThatThrownBy(
+                                () -> client.postResource("losses", new CreditedDeposits(2, 2_000_000), Object.class))
+                        .hasMessageContaining("UNAUTHORIZED");
+            }
+        }
+    }
+
+    private void startAndFundVault() {
+        cluster.startReplicas(0, 1, 2);
+        RegistryFixture.fundVault(cluster.waitForLeader(0));
+    }
+
+    private void checkTransfers() {
+        SqliteRegistry leader = cluster.waitForLeader(0);
+        transferFunds(leader);
+        for (int id = 1; id <= 2; id++) {
+            SqliteRegistry follower = cluster.getStored(id).getRegistry();
+            cluster.waitUntil("the follower has every entry", () -> follower.getEntryCount() == leader.getEntryCount());
+            assertThat(follower.getStatus()).isEqualTo(leader.getStatus());
+            assertThat(follower.findWithdrawalProof(ACCOUNT_ID)).isEqualTo(leader.findWithdrawalProof(ACCOUNT_ID));
+        }
+    }
+
+    /** Checks that nothing is paid again, then makes a deposit, which must get a new number, and a payment. */
+    private void transferFunds(Registry registry) {
+        if (withdrawnTotal > 0) {
+            assertThat(registry.claimWithdrawal(
+                                    registry.findWithdrawalProof(ACCOUNT_ID).orElseThrow())
+                            .paidAmount())
+                    .isZero();
+        }
+        assertThat(registry.fundAccounts(createFunding(++requestId)).lastDepositNumber())
+                .isEqualTo(requestId);
+        withdrawnTotal += 100;
+        assertThat(registry.claimWithdrawal(RegistryFixture.registerWithdrawal(registry, 1, requestId, withdrawnTotal)))
+                .isEqualTo(new ClaimReceipt(100, new Wallet(ACCOUNT_ID, withdrawnTotal, withdrawnTotal)));
+    }
+
+    private static FundingRequest createFunding(long id) {
+        return FundingRequest.createFaucetRequest(id, List.of(new Grant(1, 0, 1)));
+    }
+}
