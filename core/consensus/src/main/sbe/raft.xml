@@ -38,6 +38,7 @@
     <field name="isReplyRequired" id="9" type="Flag"/>
     <field name="isAtBase" id="10" type="Flag" description="The leader holds no entry at or before previousIndex"/>
   </sbe:message>
+  <!-- Between two followers it is a receipt: the sender holds the leader's entries through resumeIndex, durably or not. -->
   <sbe:message name="AppendReply" id="2">
     <field name="term" id="1" type="int64"/>
     <field name="incarnation" id="2" type="int64"/>

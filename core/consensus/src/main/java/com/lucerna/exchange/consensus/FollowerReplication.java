@@ -2,6 +2,7 @@ package com.lucerna.exchange.consensus;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.lucerna.exchange.consensus.codec.AppendReplyDecoder;
 import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
 import org.agrona.DirectBuffer;
@@ -11,6 +12,7 @@ final class FollowerReplication {
     private final NodeState state;
     private final RaftLog log;
     private final Outbox outbox;
+    private final PeerReceipts receipts;
 
     /** The term whose leader the fields below refer to. */
     private long term;
@@ -29,20 +31,37 @@ final class FollowerReplication {
         this.state = state;
         this.log = state.log;
         this.outbox = outbox;
+        receipts = new PeerReceipts(state, outbox);
     }
 
     long getRequiredSnapshotIndex() {
         return state.isLeader() ? 0 : requiredSnapshotIndex;
     }
 
-    /** Returns the last entry of the current term that this log and the leader's hold, if two are a majority, or 0. */
+    /** Returns the last entry of the current term that this log holds and a majority is known to have received, or 0. */
     long getReplicatedIndex() {
+        long index = receipts.findMajorityIndex(matchIndex);
         boolean isOnMajority = term == state.getTerm()
-                && state.config.getMajority() == 2
                 && state.isRecovered()
-                && matchIndex > state.getCommitIndex()
-                && log.getTerm(matchIndex) == term;
-        return isOnMajority ? matchIndex : 0;
+                && index > state.getCommitIndex()
+                && log.getTerm(index) == term;
+        return isOnMajority ? index : 0;
+    }
+
+    /** Handles another follower's receipt of the current term, which may precede the leader's first request. */
+    void onReceipt(int peerId, AppendReplyDecoder receipt) {
+        followTerm();
+        receipts.recordReceipt(peerId, receipt);
+    }
+
+    private void followTerm() {
+        if (term != state.getTerm()) {
+            term = state.getTerm();
+            matchIndex = 0;
+            acknowledgedIndex = 0;
+            leaderDurableIndex = 0;
+            receipts.startTerm();
+        }
     }
 
     void requireReply() {
@@ -51,12 +70,7 @@ final class FollowerReplication {
 
     /** Handles a request of the current term's leader, whose entries lie in {@code [entryOffset, endOffset)}. */
     void onAppendRequest(AppendRequestDecoder request, DirectBuffer buffer, int entryOffset, int endOffset) {
-        if (term != state.getTerm()) {
-            term = state.getTerm();
-            matchIndex = 0;
-            acknowledgedIndex = 0;
-            leaderDurableIndex = 0;
-        }
+        followTerm();
         long previousIndex = request.previousIndex();
         if (previousIndex == log.getBaseIndex() && previousIndex <= request.commitIndex()) {
             adoptBaseTerm(request.previousTerm());
@@ -146,6 +160,7 @@ final class FollowerReplication {
             return 0;
         }
         commitWithLeaderDisk();
+        receipts.sendReceiptsIfDue(matchIndex);
         if (!isReplyRequired && getDurableMatchIndex() <= acknowledgedIndex) {
             return 0;
         }

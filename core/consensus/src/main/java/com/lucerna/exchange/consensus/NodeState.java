@@ -306,7 +306,7 @@ final class NodeState {
             throw createViolation("a log reset lowers the commit index: index=" + index);
         }
         // The snapshot covers the committed entries, and a full disk needs their space for the reset.
-        log.prunePrefix(commitIndex);
+        log.prunePrefix(Math.min(commitIndex, log.getDurableIndex()));
         log.reset(index, entryTerm);
         commitIndex = index;
     }

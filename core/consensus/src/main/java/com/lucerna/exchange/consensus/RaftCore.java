@@ -68,8 +68,13 @@ public final class RaftCore implements RaftNode {
             case AppendRequestDecoder.TEMPLATE_ID ->
                 onAppendRequest(peerId, wrap(appendRequest, length), offset + length);
             case AppendReplyDecoder.TEMPLATE_ID -> {
-                if (isCurrentTerm(wrap(appendReply, length).term()) && state.isLeader()) {
+                if (!isCurrentTerm(wrap(appendReply, length).term())) {
+                    return;
+                }
+                if (state.isLeader()) {
                     leader.onAppendReply(peerId, appendReply);
+                } else {
+                    follower.onReceipt(peerId, appendReply);
                 }
             }
             case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest(peerId, wrap(new VoteRequestDecoder(), length));

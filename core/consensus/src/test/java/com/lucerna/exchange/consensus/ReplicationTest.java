@@ -47,6 +47,26 @@ class ReplicationTest {
                 .isEqualTo(nodeCount == 3 ? index : index - 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void followerOfFiveLearnsOfMajorityFromAnotherFollower(int receiverCount) {
+        var cluster = TestCluster.createRunning(5, 1);
+        int leaderId = cluster.findLeader();
+        for (int distance = 1; distance < 5; distance++) {
+            cluster.isBlocked[cluster.getPeer(leaderId, distance)][leaderId] = true;
+            cluster.isBlocked[leaderId][cluster.getPeer(leaderId, distance)] = distance > receiverCount;
+        }
+
+        long index = cluster.propose(leaderId);
+        cluster.run(10);
+
+        RaftNode receiver = cluster.getRaft(cluster.getPeer(leaderId, 1));
+        assertThat(receiver.getReplicatedIndex()).isEqualTo(receiverCount == 2 ? index : index - 1);
+        assertThat(receiver.getCommitIndex()).isEqualTo(index - 1);
+        assertThat(cluster.getRaft(cluster.getPeer(leaderId, 4)).getReplicatedIndex())
+                .isLessThan(index);
+    }
+
     @Test
     void keepsManyEntriesInFlightPastPausedFollower() {
         var cluster = TestCluster.createRunning(3, 1);
