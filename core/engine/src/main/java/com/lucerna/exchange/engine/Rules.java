@@ -287,7 +287,7 @@ public record Rules(int version) {
         return version >= RulesVersion.V5;
     }
 
-    public boolean hasConstantVisitCost() {
+    public boolean hasScanLevels() {
         return version >= RulesVersion.V5;
     }
 

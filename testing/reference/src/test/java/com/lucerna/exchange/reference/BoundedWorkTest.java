@@ -183,7 +183,7 @@ final class BoundedWorkTest extends ScenarioSupport {
         createAmpleTraders(A, 100_000);
         executeTrade(A, 100_000, 1, 100);
         reportPrice(1, 100.01);
-        assertThat(driver.drainPendingWork()).isEqualTo(238);
+        assertThat(driver.drainPendingWork()).isEqualTo(40);
         reportPrice(1, 90);
         assertThat(driver.drainPendingWork()).isEqualTo(5);
     }

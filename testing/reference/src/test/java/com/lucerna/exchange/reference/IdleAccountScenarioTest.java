@@ -29,7 +29,7 @@ final class IdleAccountScenarioTest extends ScenarioSupport {
 
     @Test
     void unusedAccountsBecomeIdleAndAnOrderEndsThat() {
-        driver.createScannedAccounts(10, 128);
+        driver.createScannedAccounts(10, 768);
         createTrader(A, 1000);
         createTrader(C, 1000);
         createAmpleTraders(B);

@@ -11,11 +11,15 @@ import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.ScanLevels;
+import com.lucerna.exchange.engine.state.ScanPhases;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.Limits;
 
@@ -134,9 +138,14 @@ public final class InvariantChecker {
         positionRecordCount += recordCount;
         nonzeroPositionCount += nonzeroCount;
         checkEqual("accountRecordCount", accountId, AccountRecord.POSITION_RECORD_COUNT.get(account), recordCount);
-        boolean isIdle = AccountRecord.IS_IDLE.get(account) != 0;
-        checkTrue("isActiveUnlessIdle", accountId, accounts.activeIds.containsId(accountId) != isIdle);
-        if (isIdle && accountId > Limits.FEE_ACCOUNT_ID) {
+        int scanLevel = AccountRecord.SCAN_LEVEL.get(account);
+        for (int level = 0; level < ScanLevels.IDLE; level++) {
+            checkTrue(
+                    "isInScanLevel",
+                    accountId,
+                    (accounts.findScannedIdFrom(accountId, level) == accountId) == (level >= scanLevel));
+        }
+        if (scanLevel == ScanLevels.IDLE && accountId > Limits.FEE_ACCOUNT_ID) {
             checkEqual("idleUseCount", accountId, nonzeroCount + openOrderCount - earlierOrderCount, 0);
             checkTrue(
                     "isIdleAndSolvent",
@@ -208,8 +217,8 @@ public final class InvariantChecker {
     /** A check that passes on the cached bounds must also pass on the exact values. */
     private void checkMarginBounds(int accountId) {
         long account = accounts.getAccount(accountId);
-        int version = state.markets.getEnvelopeVersion();
-        boolean hasInitialMarginBound = AccountRecord.INITIAL_MARGIN_BOUND_VERSION.get(account) == version;
+        boolean hasSums = state.marginSums.isCurrent(account);
+        boolean hasInitialMarginBound = hasSums && MarginSums.hasInitialMargin(account);
         long equity = AccountRecord.CASH.get(account);
         long maintenanceMargin = 0;
         long initialMargin = 0;
@@ -236,7 +245,7 @@ public final class InvariantChecker {
                     EngineLimits.MAX_INITIAL_MARGIN);
             maxGrossNotional = Math.addExact(maxGrossNotional, market.getMaxNotional(lots));
             if (hasInitialMarginBound) {
-                checkAtMost("exposureLots", accountId, exposureLots, PositionRecord.RESERVED_LOTS.get(position));
+                checkBound("exposureLots", accountId, exposureLots, PositionRecord.RESERVED_LOTS.get(position));
             }
             if (lots != 0 && AccountRecord.SETTLED_FUNDING_VERSION.get(account) == state.markets.getFundingVersion()) {
                 checkEqual("unsettledFundingIndex", accountId, indexChange, 0);
@@ -244,18 +253,39 @@ public final class InvariantChecker {
         }
         checkAtMost("maxGrossNotional", accountId, maxGrossNotional, EngineLimits.MAX_ACCOUNT_NOTIONAL);
         if (hasInitialMarginBound) {
-            checkAtMost("initialMargin", accountId, initialMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
+            checkBound("initialMargin", accountId, initialMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
         }
-        if (AccountRecord.EQUITY_BOUNDS_VERSION.get(account) == version) {
+        if (accountId > Limits.FEE_ACCOUNT_ID && !awaitsVisit(accountId)) {
+            checkAtMost("unscannedMargin", accountId, maintenanceMargin, equity);
+            checkEqual("unscannedClaim", accountId, accounts.getInsuranceClaim(account), 0);
+            checkEqual("unscannedLiquidation", accountId, AccountRecord.IS_LIQUIDATING.get(account), 0);
+        }
+        if (hasSums) {
             long minEquity =
                     Math.addExact(AccountRecord.CASH.get(account), AccountRecord.MIN_POSITION_VALUE.get(account));
-            checkAtMost("minEquity", accountId, minEquity, equity);
-            checkAtMost(
+            checkBound("minEquity", accountId, minEquity, equity);
+            checkBound(
                     "maintenanceMargin",
                     accountId,
                     maintenanceMargin,
                     AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
             checkEqual("maxGrossNotional", accountId, AccountRecord.MAX_GROSS_NOTIONAL.get(account), maxGrossNotional);
+        }
+    }
+
+    /** Returns whether the present or the next scanning phase visits the account. */
+    private boolean awaitsVisit(int accountId) {
+        int level = AccountRecord.SCAN_LEVEL.get(accounts.getAccount(accountId));
+        return level <= GlobalRecord.REQUESTED_SCAN_LEVEL.get(state.global)
+                || (level <= GlobalRecord.SCAN_LEVEL.get(state.global)
+                        && GlobalRecord.SCAN_PHASE.get(state.global) == ScanPhases.SCANNING
+                        && GlobalRecord.SCAN_CURSOR.get(state.global) <= accountId);
+    }
+
+    private void checkBound(String name, int accountId, long value, long maxValue) {
+        checkAtMost(name, accountId, value, maxValue);
+        if (MarginSums.isExact(accounts.getAccount(accountId))) {
+            checkEqual(name, accountId, value, maxValue);
         }
     }
 

@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
@@ -122,8 +123,10 @@ public final class StateLoader implements AutoCloseable {
                 "accountId",
                 accountId);
         long account = state.accounts.claimAccount(accountId);
+        int scanLevel = AccountRecord.SCAN_LEVEL.get(source);
+        buffer.checkField(scanLevel <= ScanLevels.IDLE, "scanLevel", scanLevel);
+        state.accounts.setScanLevel(account, scanLevel);
         AccountRecord.CODEC.copyFields(source, account);
-        state.accounts.setIdle(account, AccountRecord.IS_IDLE.get(source) != 0);
     }
 
     private void loadAccountExtension(long source) {

@@ -15,8 +15,8 @@ public final class AccountRecord {
 
     /** Derived: see {@link PositionDirectories}. An address has at most 48 bits. */
     static final Field.Uint48 DIRECTORY = LAYOUT.addUint48("directory");
-    /** The risk scan skips an idle account, which has no position, order, debt or held gain. */
-    public static final Field.Uint8 IS_IDLE = LAYOUT.addUint8("isIdle");
+    /** See {@link ScanLevels}. */
+    public static final Field.Uint8 SCAN_LEVEL = LAYOUT.addUint8("scanLevel");
 
     public static final Field.Uint8 IS_LIQUIDATING = LAYOUT.addUint8("isLiquidating");
     public static final Field.Int64 SEQUENCE = LAYOUT.addInt64("sequence");
@@ -26,9 +26,8 @@ public final class AccountRecord {
     /** Derived; voided orders count. */
     public static final Field.Int32 OPEN_ORDER_COUNT = LAYOUT.addInt32("openOrderCount");
 
-    // Derived: bounds that hold while the version equals that of the mark envelopes.
-    public static final Field.Int32 EQUITY_BOUNDS_VERSION = LAYOUT.addInt32("equityBoundsVersion");
-    public static final Field.Int32 INITIAL_MARGIN_BOUND_VERSION = LAYOUT.addInt32("initialMarginBoundVersion");
+    // Derived: see MarginSums.
+    static final Field.Int64 SUMS_STAMP = LAYOUT.addInt64("sumsStamp");
     public static final Field.Int64 MIN_POSITION_VALUE = LAYOUT.addInt64("minPositionValue");
     public static final Field.Int64 MAX_INITIAL_MARGIN = LAYOUT.addInt64("maxInitialMargin");
     public static final Field.Int64 MAX_MAINTENANCE_MARGIN =
@@ -61,8 +60,8 @@ public final class AccountRecord {
                     MAX_OPEN_ORDERS,
                     REQUESTS_PER_SECOND,
                     IS_LIQUIDATING,
-                    IS_IDLE))
-            .introduceFields(RulesVersion.V5, IS_IDLE);
+                    SCAN_LEVEL))
+            .introduceFields(RulesVersion.V5, SCAN_LEVEL);
 
     private AccountRecord() {}
 

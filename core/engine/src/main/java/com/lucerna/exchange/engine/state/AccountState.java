@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -23,8 +24,8 @@ public final class AccountState {
     public final Table extensions;
     public final Table positions;
     public final IdSet ids;
-    /** The accounts that are not {@link AccountRecord#IS_IDLE idle}. */
-    public final IdSet activeIds;
+    /** For each scan level, the accounts of that level or a lower one. */
+    private final IdSet[] idsUpToLevel = new IdSet[ScanLevels.IDLE];
 
     private final BooleanSupplier startsIdle;
     private final PositionDirectories directories;
@@ -41,7 +42,7 @@ public final class AccountState {
         extensions = new Table(store, AccountExtensionRecord.LAYOUT, EngineLimits.MAX_ID + 1);
         positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
         ids = new IdSet(store, "account ids", EngineLimits.MAX_ID);
-        activeIds = new IdSet(store, "active account ids", EngineLimits.MAX_ID);
+        Arrays.setAll(idsUpToLevel, _ -> new IdSet(store, "scanned account ids", EngineLimits.MAX_ID));
         this.startsIdle = startsIdle;
         directories = new PositionDirectories(store);
         accountsAddress = table.getAddress();
@@ -89,7 +90,8 @@ public final class AccountState {
         long account = table.claimRecord(accountId + 1);
         AccountRecord.EXISTS.set(account, 1);
         AccountRecord.ACCOUNT_ID.set(account, accountId);
-        setIdle(account, startsIdle.getAsBoolean());
+        AccountRecord.SCAN_LEVEL.set(account, ScanLevels.IDLE);
+        setScanLevel(account, startsIdle.getAsBoolean() ? ScanLevels.IDLE : ScanLevels.AT_RISK);
         return account;
     }
 
@@ -123,19 +125,29 @@ public final class AccountState {
 
     /** Must accompany the acceptance of each order. */
     public void activateAccount(long account) {
-        if (AccountRecord.IS_IDLE.get(account) != 0) {
-            setIdle(account, false);
+        if (AccountRecord.SCAN_LEVEL.get(account) == ScanLevels.IDLE) {
+            setScanLevel(account, ScanLevels.ALL_ACTIVE);
         }
     }
 
-    public void setIdle(long account, boolean isIdle) {
-        table.prepareWrite(account);
-        AccountRecord.IS_IDLE.set(account, isIdle ? 1 : 0);
-        if (isIdle) {
-            activeIds.removeId(AccountRecord.ACCOUNT_ID.get(account));
-        } else {
-            activeIds.addId(AccountRecord.ACCOUNT_ID.get(account));
+    public void setScanLevel(long account, int newLevel) {
+        int oldLevel = AccountRecord.SCAN_LEVEL.get(account);
+        if (newLevel == oldLevel) {
+            return;
         }
+        table.prepareWrite(account);
+        AccountRecord.SCAN_LEVEL.set(account, newLevel);
+        for (int level = newLevel; level < oldLevel; level++) {
+            idsUpToLevel[level].addId(AccountRecord.ACCOUNT_ID.get(account));
+        }
+        for (int level = oldLevel; level < newLevel; level++) {
+            idsUpToLevel[level].removeId(AccountRecord.ACCOUNT_ID.get(account));
+        }
+    }
+
+    /** Returns the first account from {@code minId} on whose scan level is at most {@code maxLevel}, or {@link IdSet#NO_ID}. */
+    public int findScannedIdFrom(int minId, int maxLevel) {
+        return idsUpToLevel[maxLevel].findIdFrom(minId);
     }
 
     public long getCash(int accountId) {
@@ -143,6 +155,14 @@ public final class AccountState {
     }
 
     public void addCash(long account, long amount) {
+        addCashKeepingScanLevel(account, amount);
+        if (amount < 0 && AccountRecord.POSITION_COUNT.get(account) > 0) {
+            setScanLevel(account, ScanLevels.AT_RISK);
+        }
+    }
+
+    /** For a caller that leaves the equity unchanged, or updates the scan level itself. */
+    public void addCashKeepingScanLevel(long account, long amount) {
         table.prepareWrite(account);
         AccountRecord.CASH.add(account, amount);
     }
@@ -238,7 +258,7 @@ public final class AccountState {
     /** Prepares a return to rules version 4, which scans every account and has no insurance claims. */
     void clearLaterFields() {
         for (int accountId = 0; accountId != IdSet.NO_ID; accountId = ids.findIdFrom(accountId + 1)) {
-            activateAccount(getAccount(accountId));
+            setScanLevel(getAccount(accountId), ScanLevels.AT_RISK);
             if (getInsuranceClaim(getAccount(accountId)) != 0) {
                 AccountExtensionRecord.INSURANCE_CLAIM.set(claimExtension(accountId), 0);
             }

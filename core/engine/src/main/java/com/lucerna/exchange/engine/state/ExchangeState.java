@@ -34,6 +34,7 @@ public final class ExchangeState {
     public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
     public final OpenOrders openOrders;
     public final Markets markets;
+    public final MarginSums marginSums;
     public final PositionSweeper positionSweeper;
 
     public final Sessions sessions = new Sessions(store);
@@ -53,7 +54,9 @@ public final class ExchangeState {
     public ExchangeState(int rulesVersion, int shardCount) {
         rules = new Rules(rulesVersion);
         markets = new Markets(store, knownOrders.table, treeNodes, shardCount);
-        openOrders = new OpenOrders(store, knownOrders, lastOrderEvents, accounts, markets, treeNodes, global);
+        marginSums = new MarginSums(accounts, markets);
+        openOrders =
+                new OpenOrders(store, knownOrders, lastOrderEvents, accounts, markets, marginSums, treeNodes, global);
         positionSweeper = new PositionSweeper(accounts);
     }
 
@@ -169,7 +172,15 @@ public final class ExchangeState {
                 && rules.limitsPositionRecords();
     }
 
+    /** Requests a scan of all accounts that are not idle. */
     public void requestRiskScan() {
+        requestRiskScan(ScanLevels.ALL_ACTIVE);
+    }
+
+    public void requestRiskScan(int level) {
+        if (rules.hasScanLevels() && level > GlobalRecord.REQUESTED_SCAN_LEVEL.get(global)) {
+            GlobalRecord.REQUESTED_SCAN_LEVEL.set(global, level);
+        }
         GlobalRecord.IS_SCAN_REQUESTED.set(global, 1);
     }
 

@@ -93,8 +93,14 @@ public final class GlobalRecord {
     /** {@link RuleClocks#getRequestMs Request time} less steady time. */
     static final Field.Int64 REQUEST_OFFSET_MS = LAYOUT.addInt64("requestOffsetMs");
 
+    /** The highest of the {@link ScanLevels} that the last scanning phase to begin visits. */
+    public static final Field.Uint8 SCAN_LEVEL = LAYOUT.addUint8("scanLevel");
+
+    /** The same for the next scanning phase. */
+    public static final Field.Uint8 REQUESTED_SCAN_LEVEL = LAYOUT.addUint8("requestedScanLevel");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V5, REQUEST_OFFSET_MS)
+            .introduceFields(RulesVersion.V5, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(
                     RulesVersion.V5,
                     INSURANCE_CAP_PPM,

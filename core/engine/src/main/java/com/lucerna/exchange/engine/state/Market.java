@@ -249,6 +249,12 @@ public final class Market {
         return computeMargin(Math.abs(signedLots), markTicks) / 2;
     }
 
+    /** Returns the funding payment that a position has not settled yet. */
+    public long computeFundingPayment(long position) {
+        long indexChange = MarketRecord.FUNDING_INDEX.get(record) - PositionRecord.FUNDING_INDEX.get(position);
+        return indexChange == 0 ? 0 : Arithmetic.scalePpbUp(PositionRecord.LOTS.get(position) * unit, indexChange);
+    }
+
     /** Returns the lower end of the envelope that the mark stays in until the envelope version changes. */
     public int getMinMarkTicks() {
         return minMarkTicks;

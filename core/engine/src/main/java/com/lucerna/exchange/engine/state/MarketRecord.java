@@ -108,6 +108,11 @@ public final class MarketRecord {
     /** The lowest such drift. */
     public static final Field.Int64 MIN_FILL_DRIFT = LAYOUT.addInt64("minFillDrift");
 
+    /** The center of the band of each of the {@link ScanLevels}, from level 1. */
+    static final List<Field.Int64> REFERENCE_MARKS_TICKS = IntStream.rangeClosed(1, ScanLevels.MAX_BANDED)
+            .mapToObj(level -> LAYOUT.addInt64("level" + level + ".referenceMarkTicks"))
+            .toList();
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
                     RulesVersion.V5,
@@ -117,6 +122,7 @@ public final class MarketRecord {
                     OUTAGE_END_TIME_MS,
                     MAX_FILL_DRIFT,
                     MIN_FILL_DRIFT)
+            .introduceFields(RulesVersion.V5, REFERENCE_MARKS_TICKS.toArray(Field[]::new))
             .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM, RESUME_TIME_MS)
             .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 

@@ -34,7 +34,8 @@ public final class Markets {
     private final Market[] @Nullable [] singletonById = new Market[EngineLimits.MAX_MARKET_ID + 1][];
     private Market[] listedMarkets = {};
     private Market[] settlingMarkets = {};
-    private int envelopeVersion = 1;
+    final MarkChanges markChanges = new MarkChanges();
+    private long envelopeVersion = 1;
     private int fundingVersion = 1;
     private long allLiveUntilMs = MarketTimeIndex.NO_TIME;
     /** The markets whose mark or parameters have changed since their envelope was centered. */
@@ -150,6 +151,7 @@ public final class Markets {
     /** Rebuilds what is derived from the market's parameters. */
     public void reloadParameters(Market market) {
         market.loadTiers();
+        markChanges.discardChanges();
         indexMarkSourceTime(market);
         listSettlingMarkets();
         indexLiveTime(market);
@@ -196,6 +198,9 @@ public final class Markets {
 
     /** Must follow each update of the index. */
     public void setMarkTicks(Market market, int markTicks) {
+        if (markTicks != market.getMarkTicks()) {
+            markChanges.addChange(market.id, market.getMarkTicks(), markTicks);
+        }
         MarketRecord.MARK_PRICE_TICKS.set(market.record, markTicks);
         indexLiveTime(market);
         offCenterIds.addId(market.id);
@@ -207,7 +212,7 @@ public final class Markets {
     }
 
     /** Returns a number that changes when a mark leaves its envelope, a tier changes or funding is applied. */
-    public int getEnvelopeVersion() {
+    long getEnvelopeVersion() {
         return envelopeVersion;
     }
 
@@ -220,6 +225,7 @@ public final class Markets {
         MarketRecord.FUNDING_INDEX.set(market.record, fundingIndex);
         changedMarkets.addMarket(market);
         fundingVersion++;
+        markChanges.discardChanges();
         envelopeVersion++;
     }
 

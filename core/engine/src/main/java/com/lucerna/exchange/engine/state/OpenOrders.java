@@ -25,6 +25,7 @@ public final class OpenOrders {
     private final long accountsAddress;
     private final AccountState accounts;
     private final Markets markets;
+    private final MarginSums marginSums;
     private final SortedIndex orderByExpiry;
     /** The key is (account id, 2 * market id + side), and the value the position. */
     private final SortedIndex voidedSides;
@@ -43,6 +44,7 @@ public final class OpenOrders {
             LastOrderEvents lastEvents,
             AccountState accounts,
             Markets markets,
+            MarginSums marginSums,
             Table treeNodes,
             long global) {
         this.global = global;
@@ -50,6 +52,7 @@ public final class OpenOrders {
         this.knownOrders = knownOrders;
         this.accounts = accounts;
         this.markets = markets;
+        this.marginSums = marginSums;
         orders = knownOrders.table;
         orderById = knownOrders.orderById;
         ordersAddress = orders.getAddress();
@@ -290,6 +293,7 @@ public final class OpenOrders {
     public void addToBook(long order, Market market) {
         market.getBook(OrderRecord.getSide(order)).appendOrder(order);
         addToPosition(order);
+        marginSums.updateExposure(getAccount(order), getPosition(order));
     }
 
     /** The part of {@link #addToBook} that concerns the position. */
@@ -316,6 +320,7 @@ public final class OpenOrders {
             unlinkReduceOnly(order);
         } else {
             PositionRecord.OPEN_LOTS.add(getSideBlock(order), -OrderRecord.getRemainingLots(order));
+            marginSums.releaseExposure(getAccount(order), getPosition(order));
         }
     }
 
@@ -373,6 +378,7 @@ public final class OpenOrders {
             PositionRecord.ACTIVE_ORDER_COUNT.set(sideBlock, 0);
             PositionRecord.OPEN_LOTS.set(sideBlock, 0);
             PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, NO_INDEX);
+            marginSums.releaseExposure(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)), position);
         }
         return orderCount;
     }
@@ -394,6 +400,7 @@ public final class OpenOrders {
             PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, 1);
             if (OrderRecord.isResting(order)) {
                 addToPosition(order);
+                marginSums.updateExposure(getAccount(order), position);
             }
         }
     }
@@ -467,6 +474,7 @@ public final class OpenOrders {
         market.getBook(OrderRecord.getSide(order)).reduceLevel(order, lots);
         if (!OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
             PositionRecord.OPEN_LOTS.add(getSideBlock(order), -lots);
+            marginSums.releaseExposure(getAccount(order), getPosition(order));
         }
     }
 

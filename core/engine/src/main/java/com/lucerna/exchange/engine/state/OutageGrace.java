@@ -18,7 +18,7 @@ public final class OutageGrace {
             GlobalRecord.GRACE_END_TIME_MS.set(state.global, steadyMs + GRACE_MS);
         } else if (isActive(state) && steadyMs >= GlobalRecord.GRACE_END_TIME_MS.get(state.global)) {
             GlobalRecord.GRACE_END_TIME_MS.set(state.global, 0);
-            state.requestRiskScan();
+            state.requestRiskScan(ScanLevels.AT_RISK);
         }
     }
 

@@ -93,6 +93,13 @@ public final class PositionRecord {
         return OPEN_LOTS.get(getSideBlock(position, side));
     }
 
+    /** Returns the larger absolute position that filling all orders of one side would give, with {@code addedLots} more on {@code side}. */
+    public static long getExposureLots(long position, int side, long addedLots) {
+        long lots = (long) Sides.getSign(side) * LOTS.get(position);
+        return Math.max(
+                getOpenLots(position, side) + addedLots + lots, getOpenLots(position, Sides.getOpposite(side)) - lots);
+    }
+
     /** Voided orders count. */
     public static boolean hasOpenOrders(long position) {
         return (ORDERS.head().get(getSideBlock(position, Sides.BUY))

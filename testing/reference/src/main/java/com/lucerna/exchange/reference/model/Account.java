@@ -30,7 +30,7 @@ final class Account {
     int maxOpenOrders = DEFAULT_MAX_OPEN_ORDERS;
     int requestsPerSecond;
     boolean isLiquidating;
-    boolean isIdle;
+    int scanLevel;
 
     Account(int id) {
         this.id = id;
@@ -47,6 +47,11 @@ final class Account {
     }
 
     void addCash(long amount) {
+        addCashKeepingScanLevel(amount);
+        scanLevel = amount < 0 && !getNonzeroPositions().isEmpty() ? 0 : scanLevel;
+    }
+
+    void addCashKeepingScanLevel(long amount) {
         cash = Math.addExact(cash, amount);
     }
 

@@ -111,7 +111,7 @@ final class Administration {
                 markets.stream()
                         .filter(market -> command.marketId() != 0 || !market.isRetired())
                         .forEach(market -> pricing.changeMode(market, command.mode()));
-                state.isScanRequested = true;
+                state.scanLevels.requestScan(ScanLevels.ALL_ACTIVE);
             }
             case SettleMarketDecoder command -> {
                 Market market = state.getMarket(command.marketId());
@@ -119,7 +119,7 @@ final class Administration {
                 require(market.isValidPrice(command.priceTicks()), ResultCode.INVALID_PRICE);
                 pricing.fixPrice(market, command.priceTicks());
                 pricing.changeMode(market, MarketMode.SETTLING);
-                state.isScanRequested = true;
+                state.scanLevels.requestScan(ScanLevels.ALL_ACTIVE);
             }
             case SettleFundingDecoder command -> {
                 List<Market> markets = state.selectMarkets(command.marketId());
@@ -252,7 +252,7 @@ final class Administration {
                 pricing.startFundingInterval(market);
             }
         }
-        state.isScanRequested = true;
+        state.scanLevels.requestScan(ScanLevels.ALL_ACTIVE);
     }
 
     private void checkRanges(MarketParameters parameters) {

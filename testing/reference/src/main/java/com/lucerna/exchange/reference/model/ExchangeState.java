@@ -68,6 +68,7 @@ final class ExchangeState {
     long deleverageCount;
     boolean areWithdrawalsPaused;
     boolean isScanRequested;
+    final ScanLevels scanLevels = new ScanLevels(this);
     boolean hasMemoryPressure;
     int triggerCursor;
     long retryRound;
@@ -90,7 +91,7 @@ final class ExchangeState {
     Account ensureAccount(int accountId) {
         return accounts.computeIfAbsent(accountId, _ -> {
             var account = new Account(accountId);
-            account.isIdle = hasRules(RulesVersion.V5);
+            account.scanLevel = hasRules(RulesVersion.V5) ? ScanLevels.IDLE : 0;
             return account;
         });
     }

@@ -83,7 +83,9 @@ final class Ledger {
         }
         market.fundingDust %= Arithmetic.BILLION;
         position.fundingIndex = market.fundingIndex;
+        int scanLevel = account.scanLevel;
         changeBalance(account, market.id, BalanceReason.FUNDING, -payment);
+        account.scanLevel = scanLevel;
     }
 
     void applyFill(EventWriter.Fill fill) {
@@ -98,7 +100,8 @@ final class Ledger {
         }
         state.nonzeroPositionCount += (position.lots == 0 ? 0 : 1) - (previousLots == 0 ? 0 : 1);
         state.solvency.recordFill(fill);
-        account.addCash(realizedPnl - fill.fee());
+        account.addCashKeepingScanLevel(realizedPnl - fill.fee());
+        ScanLevels.recordFill(account);
         (fill.kind() == FillKind.LIQUIDATION ? state.fund : state.feeAccount).addCash(fill.fee());
         events.emitFillEvent(fill, realizedPnl);
     }

@@ -36,7 +36,7 @@ final class OrderRegistry {
 
     void registerOrder(Order order) {
         order.id = ++state.lastOrderId;
-        order.account.isIdle = false;
+        order.account.scanLevel = Math.min(order.account.scanLevel, ScanLevels.ALL_ACTIVE);
         order.createTimeMs = state.nowMs;
         order.account.getPosition(order.market);
         state.openOrders.put(order.id, order);

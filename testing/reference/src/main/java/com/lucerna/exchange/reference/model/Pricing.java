@@ -169,7 +169,10 @@ final class Pricing {
             state.solvency.beginHold(true);
         }
         state.solvency.recordMove(market, (markTicks - market.markTicks) * Arithmetic.BILLION);
-        market.markTicks = markTicks;
+        if (markTicks != market.markTicks) {
+            market.markTicks = markTicks;
+            state.scanLevels.recordMove(market);
+        }
     }
 
     private long computeMarkTicks(Market market) {
@@ -280,7 +283,7 @@ final class Pricing {
             market.fundingIndex = fundingIndex;
             market.fundingRatePpb = ratePpb;
             events.emitFundingEvent(market);
-            state.isScanRequested = true;
+            state.scanLevels.requestScan(ScanLevels.ALL_ACTIVE);
         }
     }
 }

@@ -41,6 +41,7 @@ final class RiskScan {
     private long scanDeficit;
     private long gainTotal;
     private long scanCount;
+    private int scanLevel;
 
     RiskScan(ExchangeState state, OrderRegistry registry, Ledger ledger, Liquidation liquidation, Pricing pricing) {
         this.pricing = pricing;
@@ -58,10 +59,13 @@ final class RiskScan {
     }
 
     void runSlice() {
+        if (!hasPendingWork()) {
+            return;
+        }
         budget = state.hasRules(RulesVersion.V3) && !state.solvency.isHolding
                 ? ROUTINE_SLICE_BUDGET
                 : URGENT_SLICE_BUDGET;
-        while (budget > 0 && hasPendingWork()) {
+        while (budget > 0 && (phase != Phase.IDLE || state.isScanRequested)) {
             if (phase == Phase.IDLE || cursor > state.accounts.lastKey()) {
                 startNextPhase();
                 continue;
@@ -70,13 +74,13 @@ final class RiskScan {
                     ? Objects.requireNonNull(state.accounts.ceilingKey(cursor))
                     : cursor;
             Account account = state.accounts.get(cursor);
-            if (account != null && account.isIdle) {
+            if (account != null && account.scanLevel > (phase == Phase.SCANNING ? scanLevel : ScanLevels.ALL_ACTIVE)) {
                 cursor++;
                 continue;
             }
             budget--;
             if (account != null && phase != Phase.SCANNING) {
-                budget -= RANKING_COST * account.getNonzeroPositions().size();
+                budget -= computePositionCost(account, RANKING_COST);
                 if (phase == Phase.RANKING) {
                     rankPositions(account);
                 } else {
@@ -91,7 +95,8 @@ final class RiskScan {
 
     /** Drops the state that rules version 4 lacks. */
     void returnToVersion4() {
-        state.accounts.values().forEach(account -> account.isIdle = false);
+        state.scanLevels.returnToVersion4();
+        scanLevel = 0;
         state.markets.values().forEach(market -> {
             market.markSourceTimeMs = 0;
             market.outageEndTimeMs = 0;
@@ -129,7 +134,7 @@ final class RiskScan {
             phase = gainTotal > 0 || lastDraw > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());
-            state.isScanRequested = false;
+            scanLevel = state.scanLevels.beginScan();
             state.markets.values().forEach(market -> market.scanFunding = 0);
             state.solvency.beginScan();
             phase = Phase.SCANNING;
@@ -154,7 +159,7 @@ final class RiskScan {
                         && state.openOrders.values().stream().noneMatch(order -> order.market.id == market.id)) {
                     pricing.changeMode(market, MarketMode.DELISTED);
                 } else {
-                    state.isScanRequested = true;
+                    state.scanLevels.requestScan(ScanLevels.ALL_ACTIVE);
                 }
             }
         }
@@ -214,8 +219,8 @@ final class RiskScan {
     private boolean visitAccount(Account account) {
         state.insurance.setClaim(account, -account.computeEquity());
         List<Position> positions = account.getNonzeroPositions();
-        boolean isRoutine = state.hasRules(RulesVersion.V5) && !state.solvency.isHolding;
-        budget -= isRoutine ? 5 + 6 * (positions.size() / 64) : positions.size();
+        budget -= computePositionCost(account, 1);
+        account.scanLevel = 0;
         for (Position position : positions) {
             if (position.fundingIndex != position.market.fundingIndex) {
                 budget -= SETTLEMENT_COST;
@@ -240,12 +245,13 @@ final class RiskScan {
         }
         if (positions.isEmpty() || account.computeEquity() >= account.computeMaintenanceMargin()) {
             account.isLiquidating = false;
-            account.isIdle = state.hasRules(RulesVersion.V5)
+            boolean isIdle = state.hasRules(RulesVersion.V5)
                     && scanCount % 1_024 == 0
                     && positions.isEmpty()
                     && account.openOrders.isEmpty()
                     && account.cash >= 0
                     && state.solvency.computeHeldGain(account) == 0;
+            account.scanLevel = isIdle ? ScanLevels.IDLE : state.scanLevels.computeLevelAfterVisit(account);
             return true;
         }
         if (state.steadyMs < state.graceEndTimeMs && account.computeEquity() >= 0 && !account.isLiquidating) {
@@ -271,6 +277,11 @@ final class RiskScan {
             countDeficit(account);
         }
         return isBlocked;
+    }
+
+    private int computePositionCost(Account account, int costBeforeVersion5) {
+        int positionCount = account.getNonzeroPositions().size();
+        return state.hasRules(RulesVersion.V5) ? Math.ceilDiv(positionCount, 4) : costBeforeVersion5 * positionCount;
     }
 
     private void countDeficit(Account account) {

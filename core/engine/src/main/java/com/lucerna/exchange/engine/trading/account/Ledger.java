@@ -11,6 +11,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
@@ -79,12 +80,11 @@ public final class Ledger {
         long realizedPnl = -sign * market.getNotional(closedLots, trade.priceTicks) - releasedCost;
 
         accounts.positions.prepareWrite(position);
-        MarginCalculator.addToBounds(account, position, market, -1);
+        state.marginSums.removePosition(account, position, market);
         PositionRecord.LOTS.set(position, newLots);
         PositionRecord.COST.add(
                 position, sign * market.getNotional(trade.lots - closedLots, trade.priceTicks) - releasedCost);
-        MarginCalculator.addToBounds(account, position, market, 1);
-        MarginCalculator.reserveExposure(account, position, market);
+        state.marginSums.addPosition(account, position, market);
         if (Integer.signum(oldLots) != Integer.signum(newLots)) {
             changeDirection(account, position, market, oldLots);
         }
@@ -93,7 +93,8 @@ public final class Ledger {
         if (hold.isActive()) {
             hold.recordFill(trade, PositionRecord.ACCOUNT_ID.get(position), side, fee);
         }
-        accounts.addCash(account, realizedPnl - fee);
+        accounts.addCashKeepingScanLevel(account, realizedPnl - fee);
+        margin.updateScanLevel(account, Math.min(AccountRecord.SCAN_LEVEL.get(account), ScanLevels.MAX_AFTER_FILL));
         if (kind == FillKind.LIQUIDATION) {
             accounts.addCash(insuranceAccount, fee);
         } else {
@@ -108,11 +109,11 @@ public final class Ledger {
         if (indexChange == 0 || PositionRecord.LOTS.get(position) == 0) {
             return false;
         }
-        long payment = MarginCalculator.computeFundingPayment(position, market);
+        long payment = market.computeFundingPayment(position);
         long dust = Arithmetic.getPpbRoundingExcess(PositionRecord.LOTS.get(position) * market.unit, indexChange);
         accounts.positions.prepareWrite(position);
         PositionRecord.FUNDING_INDEX.add(position, indexChange);
-        accounts.addCash(account, -payment);
+        accounts.addCashKeepingScanLevel(account, -payment);
         AccountRecord.MIN_POSITION_VALUE.add(account, payment);
         market.prepareWrite();
         if (MarketRecord.FUNDING_DUST.add(market.record, dust) >= Arithmetic.BILLION) {
@@ -172,7 +173,7 @@ public final class Ledger {
         events.emitBalanceEvent(account, 0, BalanceReason.DEPOSIT, amount);
         fund.setClaim(account, accounts.getInsuranceClaim(account) - amount);
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0 || hold.isActive()) {
-            state.requestRiskScan();
+            state.requestRiskScan(ScanLevels.AT_RISK);
         }
     }
 
@@ -196,10 +197,9 @@ public final class Ledger {
         if (OutagePrices.hasOutdatedPosition(state, account)) {
             return ResultCode.NO_MARK_PRICE;
         }
-        margin.evaluateAccount(account);
         long vaultCash =
                 GlobalRecord.DEPOSITED_TOTAL.get(state.global) - GlobalRecord.WITHDRAWN_TOTAL.get(state.global);
-        if (amount > Math.min(vaultCash, margin.computeWithdrawable(account, margin.computeInitialMargin(account)))) {
+        if (amount > Math.min(vaultCash, margin.computeWithdrawable(account))) {
             return ResultCode.INSUFFICIENT_FUNDS;
         }
         accounts.addCash(account, -amount);

@@ -5,19 +5,18 @@ import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 
 /**
- * Margin checks in O(1) for all but accounts near a limit.
- *
- * <p>Each mark stays inside an envelope until {@link Markets#getEnvelopeVersion()} changes. An account caches its lowest
- * equity and highest margins over those envelopes. A check that passes on these bounds also passes on the exact values,
- * and any other check is decided on the exact values, so the cache never changes a result.
+ * Margin checks in O(1), on the {@link MarginSums}. A check that passes on bounds also passes on the exact values, and any other
+ * check is decided on the exact values, so the mode of the sums never changes a result.
  */
 public final class MarginCalculator {
     /** Equity exceeds its lower bound by less than this, so below it the balance limit needs no exact check. */
@@ -26,13 +25,12 @@ public final class MarginCalculator {
     // The results of the last call of evaluateAccount.
     public long equity;
     public long maintenanceMargin;
-    public long grossNotional;
-    long owedFunding;
 
     private final ExchangeState state;
     private final GainHold hold;
     private final AccountState accounts;
     private final Markets markets;
+    private final MarginSums sums;
 
     private final int[] nonLiveMarketIds = new int[EngineLimits.MAX_MARKET_ID];
     private final int[] positionIndexes = AccountState.createPositionList();
@@ -42,94 +40,81 @@ public final class MarginCalculator {
         hold = new GainHold(state);
         accounts = state.accounts;
         markets = state.markets;
+        sums = state.marginSums;
     }
 
-    /** Returns the funding payment that a position has not settled yet. */
-    static long computeFundingPayment(long position, Market market) {
-        long indexChange = MarketRecord.FUNDING_INDEX.get(market.record) - PositionRecord.FUNDING_INDEX.get(position);
-        return indexChange == 0
-                ? 0
-                : Arithmetic.scalePpbUp(PositionRecord.LOTS.get(position) * market.unit, indexChange);
-    }
-
-    /** Starts loading what {@link #evaluateAccount} reads. */
-    public void prefetchPositions(long account) {
-        accounts.prefetchDirectory(account);
-        accounts.prefetchNonzeroPositions(account);
-    }
-
-    /** Computes the exact values in O(nonzero positions), and renews the account's bounds of them. */
+    /** Sets the exact {@link #equity} and {@link #maintenanceMargin}. */
     public void evaluateAccount(long account) {
-        equity = AccountRecord.CASH.get(account);
-        maintenanceMargin = 0;
-        grossNotional = 0;
-        owedFunding = 0;
-        AccountRecord.MIN_POSITION_VALUE.set(account, 0);
-        AccountRecord.MAX_MAINTENANCE_MARGIN.set(account, 0);
-        AccountRecord.MAX_GROSS_NOTIONAL.set(account, 0);
-        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
+        sums.renewExactSums(account);
+        equity = MarginSums.getMinEquity(account);
+        maintenanceMargin = AccountRecord.MAX_MAINTENANCE_MARGIN.get(account);
+    }
+
+    public long computeInitialMargin(long account) {
+        sums.renewExactSums(account);
+        return sums.claimInitialMargin(account, positionIndexes);
+    }
+
+    public long computeGrossNotional(long account) {
+        long notional = 0;
+        for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
             long position = accounts.getNonzeroPosition(account, rank);
             Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
-            int lots = PositionRecord.LOTS.get(position);
-            long notional = market.getNotional(lots, market.getMarkTicks());
-            equity += notional - PositionRecord.COST.get(position);
-            maintenanceMargin += market.computeMaintenanceMargin(lots, market.getMarkTicks());
-            grossNotional += Math.abs(notional);
-            owedFunding += computeFundingPayment(position, market);
-            addToBounds(account, position, market, 1);
+            notional += market.getNotional(Math.abs(PositionRecord.LOTS.get(position)), market.getMarkTicks());
         }
-        equity -= owedFunding;
-        AccountRecord.MIN_POSITION_VALUE.add(account, -owedFunding);
-        AccountRecord.EQUITY_BOUNDS_VERSION.set(account, markets.getEnvelopeVersion());
+        return notional;
     }
 
-    /** Adds a position to the account's equity and maintenance bounds ({@code factor} 1), or takes it out (-1). */
-    static void addToBounds(long account, long position, Market market, int factor) {
-        int lots = PositionRecord.LOTS.get(position);
-        int adverseMarkTicks = lots > 0 ? market.getMinMarkTicks() : market.getMaxMarkTicks();
-        long minValue = market.getNotional(lots, adverseMarkTicks) - PositionRecord.COST.get(position);
-        AccountRecord.MIN_POSITION_VALUE.add(account, factor * minValue);
-        AccountRecord.MAX_GROSS_NOTIONAL.add(account, factor * market.getMaxNotional(lots));
-        AccountRecord.MAX_MAINTENANCE_MARGIN.add(
-                account, factor * market.computeMaintenanceMargin(lots, market.getMaxMarkTicks()));
-    }
-
-    /** Returns the exact initial margin in O(position records), and renews the account's bound of it. */
-    public long computeInitialMargin(long account) {
-        long initialMargin = 0;
-        long maxInitialMargin = 0;
-        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
-            long position = accounts.getPositionAt(positionIndexes[i]);
-            Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
-            long exposureLots = getExposureLots(position, Sides.BUY, 0);
-            PositionRecord.RESERVED_LOTS.set(position, exposureLots);
-            initialMargin = addMargin(initialMargin, market.computeMargin(exposureLots, market.getMarkTicks()));
-            maxInitialMargin =
-                    addMargin(maxInitialMargin, market.computeMargin(exposureLots, market.getMaxMarkTicks()));
+    private long computeOwedFunding(long account) {
+        long payment = 0;
+        for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
+            long position = accounts.getNonzeroPosition(account, rank);
+            payment += markets.getMarket(PositionRecord.MARKET_ID.get(position)).computeFundingPayment(position);
         }
-        AccountRecord.MAX_INITIAL_MARGIN.set(account, maxInitialMargin);
-        AccountRecord.INITIAL_MARGIN_BOUND_VERSION.set(account, markets.getEnvelopeVersion());
-        return initialMargin;
+        return payment;
     }
 
-    /** Must follow every rise of a position's exposure. A fall may be left out: the bound only gets looser. */
-    public static void reserveExposure(long account, long position, Market market) {
-        reserveLots(account, position, market, getExposureLots(position, Sides.BUY, 0));
+    /** Gives the account the highest of the {@link ScanLevels} up to {@code maxLevel} whose ratio it has. */
+    public void updateScanLevel(long account, int maxLevel) {
+        int level = maxLevel;
+        if (level > ScanLevels.AT_RISK && !hasRatioOnSums(account, level)) {
+            sums.renewExactSums(account);
+            while (level > ScanLevels.AT_RISK && !ScanLevels.hasRatio(account, level)) {
+                level--;
+            }
+        }
+        accounts.setScanLevel(account, level);
+    }
+
+    /** Returns whether a visit of the scan can do without the account's positions. */
+    public boolean hasSumsForVisit(long account) {
+        return hasRatioOnSums(account, ScanLevels.MAX_BANDED)
+                || (MarginSums.isExact(account) && sums.isCurrent(account));
+    }
+
+    private boolean hasRatioOnSums(long account, int level) {
+        return sums.isCurrent(account) && ScanLevels.hasRatio(account, level);
     }
 
     /** Returns whether the account's equity covers its initial margin with {@code addedLots} more open on a side. */
     public boolean canAddOpenLots(long account, long position, Market market, int side, long addedLots) {
-        long oldLots = getExposureLots(position, side, 0);
-        long newLots = getExposureLots(position, side, addedLots);
+        long oldLots = PositionRecord.getExposureLots(position, side, 0);
+        long newLots = PositionRecord.getExposureLots(position, side, addedLots);
         if (newLots <= oldLots) {
             return true;
         }
-        reserveLots(account, position, market, newLots);
-        if (AccountRecord.INITIAL_MARGIN_BOUND_VERSION.get(account) == markets.getEnvelopeVersion()
-                && getMinEquity(account) >= AccountRecord.MAX_INITIAL_MARGIN.get(account)) {
-            return true;
+        long minEquity = getMinEquity(account);
+        if (!MarginSums.isExact(account)) {
+            sums.claimInitialMargin(account, positionIndexes);
+            sums.reserveLots(account, position, newLots);
+            if (minEquity >= AccountRecord.MAX_INITIAL_MARGIN.get(account)) {
+                return true;
+            }
         }
-        prefetchPositions(account);
+        return coversExactMargin(account, market, oldLots, newLots);
+    }
+
+    private boolean coversExactMargin(long account, Market market, long oldLots, long newLots) {
         int markTicks = market.getMarkTicks();
         long addedMargin = market.computeMargin(newLots, markTicks) - market.computeMargin(oldLots, markTicks);
         evaluateAccount(account);
@@ -144,15 +129,10 @@ public final class MarginCalculator {
         return equity > 0;
     }
 
-    /** Returns whether current bounds show {@code equity >= MM}. */
-    public boolean hasSafeBounds(long account) {
-        return AccountRecord.EQUITY_BOUNDS_VERSION.get(account) == markets.getEnvelopeVersion()
-                && getMinEquity(account) >= AccountRecord.MAX_MAINTENANCE_MARGIN.get(account);
-    }
-
     /** Returns whether {@code equity >= MM}. If it returns false, the exact values are this account's. */
     public boolean meetsMaintenanceMargin(long account) {
-        if (hasSafeBounds(account)) {
+        if (sums.isCurrent(account)
+                && MarginSums.getMinEquity(account) >= AccountRecord.MAX_MAINTENANCE_MARGIN.get(account)) {
             return true;
         }
         evaluateAccount(account);
@@ -167,7 +147,7 @@ public final class MarginCalculator {
         if (state.getRules().holdsGainsUnderMargin()
                 && !meetsMaintenanceMargin(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)))) {
             hold.holdForNextScan();
-            state.requestRiskScan();
+            state.requestRiskScan(ScanLevels.AT_RISK);
         }
     }
 
@@ -273,14 +253,15 @@ public final class MarginCalculator {
         return !markets.areAllLive(state.getSteadyMs()) && computeNonLiveNotional(account) != 0;
     }
 
-    /** Returns the withdrawable amount of the account that was evaluated last. */
-    public long computeWithdrawable(long account, long initialMargin) {
-        long retained = Math.max(initialMargin, Math.ceilDiv(grossNotional, 10));
+    /** Evaluates the account, and returns its withdrawable amount. */
+    public long computeWithdrawable(long account) {
+        evaluateAccount(account);
+        long retained = Math.max(computeInitialMargin(account), Math.ceilDiv(computeGrossNotional(account), 10));
         if (state.getRules().requiresNonLiveCollateral()) {
             retained = Math.max(retained, computeCollateral(account));
         }
         long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
-        return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, freeEquity));
+        return Math.max(0, Math.min(AccountRecord.CASH.get(account) - computeOwedFunding(account), freeEquity));
     }
 
     /** Returns by how much the account's live positions are worth more at the mark, which traders can steer, than at the index. */
@@ -352,35 +333,8 @@ public final class MarginCalculator {
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());
     }
 
-    private static long addMargin(long initialMargin, long addedMargin) {
-        return Math.min(initialMargin + addedMargin, EngineLimits.MAX_INITIAL_MARGIN);
-    }
-
     private long getMinEquity(long account) {
-        if (AccountRecord.EQUITY_BOUNDS_VERSION.get(account) != markets.getEnvelopeVersion()) {
-            prefetchPositions(account);
-            evaluateAccount(account);
-        }
-        return AccountRecord.CASH.get(account) + AccountRecord.MIN_POSITION_VALUE.get(account);
-    }
-
-    private static void reserveLots(long account, long position, Market market, long exposureLots) {
-        long reservedLots = PositionRecord.RESERVED_LOTS.get(position);
-        if (exposureLots > reservedLots) {
-            int markTicks = market.getMaxMarkTicks();
-            long addedMargin =
-                    market.computeMargin(exposureLots, markTicks) - market.computeMargin(reservedLots, markTicks);
-            AccountRecord.MAX_INITIAL_MARGIN.set(
-                    account, addMargin(AccountRecord.MAX_INITIAL_MARGIN.get(account), addedMargin));
-            PositionRecord.RESERVED_LOTS.set(position, exposureLots);
-        }
-    }
-
-    /** Returns the larger absolute position that filling all orders of one side would give. */
-    private static long getExposureLots(long position, int side, long addedLots) {
-        long lots = (long) Sides.getSign(side) * PositionRecord.LOTS.get(position);
-        return Math.max(
-                PositionRecord.getOpenLots(position, side) + addedLots + lots,
-                PositionRecord.getOpenLots(position, Sides.getOpposite(side)) - lots);
+        sums.renewSums(account);
+        return MarginSums.getMinEquity(account);
     }
 }

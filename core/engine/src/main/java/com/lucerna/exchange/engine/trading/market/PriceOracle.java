@@ -11,6 +11,7 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.RuleClocks;
+import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
@@ -175,7 +176,7 @@ public final class PriceOracle {
             OutagePrices.recordMarkSources(state, market);
         }
         if (markTicks != market.getMarkTicks() || !wasFresh) {
-            state.requestRiskScan();
+            state.requestRiskScan(ScanLevels.AT_RISK);
         }
         if (!wasFresh) {
             resumeMarket(market);
@@ -186,13 +187,15 @@ public final class PriceOracle {
 
     /** After a pause of liquidations any move can create a deficit, because accounts may be under their margin already. */
     private void moveMark(Market market, int markTicks, boolean isAfterPause) {
-        if (isAfterPause
-                && markTicks != market.getMarkTicks()
-                && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0) {
+        boolean isMove = markTicks != market.getMarkTicks();
+        if (isAfterPause && isMove && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0) {
             hold.holdForNextScan();
         }
         hold.recordMove(market, (markTicks - market.getMarkTicks()) * Arithmetic.BILLION);
         state.markets.setMarkTicks(market, markTicks);
+        if (isMove) {
+            ScanLevels.recordMove(state, market);
+        }
     }
 
     private int computeMarkTicks(Market market) {

@@ -257,7 +257,6 @@ public final class Matcher {
                 market, BookAction.ADD, order, OrderRecord.PRICE_TICKS.get(order), OrderRecord.getRemainingLots(order));
         OrderRecord.PRIORITY.set(order, priority);
         openOrders.addToBook(order, market);
-        MarginCalculator.reserveExposure(openOrders.getAccount(order), openOrders.getPosition(order), market);
         events.emitOrderEvent(order, OrderRecord.STATUS_OPEN, reason);
         result.describeOrder(order, OrderRecord.STATUS_OPEN);
     }

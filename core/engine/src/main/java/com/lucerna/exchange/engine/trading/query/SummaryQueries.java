@@ -43,7 +43,8 @@ final class SummaryQueries {
 
     MessageEncoderFlyweight describeAccount(int accountId) {
         long account = accounts.getAccount(accountId);
-        margin.prefetchPositions(account);
+        accounts.prefetchDirectory(account);
+        accounts.prefetchNonzeroPositions(account);
         Market[] markets = accountMarkets.listMarkets(accountId);
         long[] shownPositions = new long[markets.length];
         int shownCount = 0;
@@ -68,7 +69,7 @@ final class SummaryQueries {
                 .equity(margin.equity)
                 .initialMargin(initialMargin)
                 .maintenanceMargin(margin.maintenanceMargin)
-                .withdrawable(margin.computeWithdrawable(account, initialMargin))
+                .withdrawable(margin.computeWithdrawable(account))
                 .depositedTotal(AccountRecord.DEPOSITED_TOTAL.get(account))
                 .withdrawnTotal(AccountRecord.WITHDRAWN_TOTAL.get(account))
                 .openOrderCount(openOrderCount);

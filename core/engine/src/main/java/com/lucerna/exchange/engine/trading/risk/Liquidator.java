@@ -15,6 +15,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
+import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.account.Ledger;
@@ -153,7 +154,8 @@ public final class Liquidator {
         int sign = Sides.getSign(positionSide);
         int markTicks = market.getMarkTicks();
         long size = market.getNotional(getPositionLots(), 1);
-        long deficitTicks = Arithmetic.multiplyDivideUp(Math.max(0, -equity), markTicks, margin.grossNotional);
+        long deficitTicks =
+                Arithmetic.multiplyDivideUp(Math.max(0, -equity), markTicks, margin.computeGrossNotional(account));
         bankruptcyPriceTicks = market.clampPrice(markTicks + sign * Math.min(deficitTicks, Integer.MAX_VALUE));
         int lossLimitTicks = market.clampPrice(
                 bankruptcyPriceTicks - sign * ((Math.max(0, equity) + ledger.getInsuranceCash()) / size));
@@ -228,7 +230,7 @@ public final class Liquidator {
             matcher.addCounterparty(counterparty);
             fillAccount(FillKind.DELEVERAGE, 0);
             GlobalRecord.DELEVERAGE_COUNT.add(state.global, isSettlement ? 0 : 1);
-            state.requestRiskScan();
+            state.requestRiskScan(ScanLevels.AT_RISK);
         }
         return stepCount;
     }

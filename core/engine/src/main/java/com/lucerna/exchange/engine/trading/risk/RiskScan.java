@@ -18,6 +18,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
@@ -38,13 +39,10 @@ public final class RiskScan {
     /** Applies during a gain hold, when accounts may await liquidation. */
     private static final int URGENT_SLICE_BUDGET = 2_048;
 
-    /** Independent of the fills before it, so that the accounts of a routine slice are known before its batch executes. */
-    private static final int ROUTINE_VISIT_COST = 6;
+    /** With scan levels, a visit costs 1 for this many positions. Earlier rules charge 1 or {@link #RANK_COST} for each. */
+    private static final int POSITIONS_PER_COST = 4;
 
-    /** A larger account costs several visits, which bounds a slice at a few thousand positions. */
-    private static final int POSITIONS_PER_ROUTINE_VISIT = 64;
-
-    /** The other scans leave the set of scanned accounts as it is, for the same reason. */
+    /** An account that is unused only briefly rarely becomes idle. */
     private static final int IDLE_CHECK_INTERVAL_SCANS = 1_024;
 
     private static final int SETTLE_COST = 4;
@@ -109,13 +107,15 @@ public final class RiskScan {
                 : ROUTINE_SLICE_BUDGET;
         while (budget > 0 && isInProgressOrRequested()) {
             int phase = GlobalRecord.SCAN_PHASE.get(global);
-            int accountId = phase == IDLE ? IdSet.NO_ID : findAccountIdFrom(GlobalRecord.SCAN_CURSOR.get(global));
+            int maxLevel = phase == SCANNING ? GlobalRecord.SCAN_LEVEL.get(global) : ScanLevels.ALL_ACTIVE;
+            int accountId =
+                    phase == IDLE ? IdSet.NO_ID : findAccountIdFrom(GlobalRecord.SCAN_CURSOR.get(global), maxLevel);
             if (accountId == IdSet.NO_ID) {
                 endPhase(phase);
                 continue;
             }
             GlobalRecord.SCAN_CURSOR.set(global, accountId);
-            prefetcher.prefetchFrom(accountId, phase != SCANNING);
+            prefetcher.prefetchFrom(accountId, maxLevel, phase != SCANNING);
             long account = accounts.getAccount(accountId);
             // Under rules version 2 an unused id is visited too. Its zero record costs 1 and has no effect.
             int positionCount = AccountRecord.POSITION_COUNT.get(account);
@@ -130,21 +130,21 @@ public final class RiskScan {
                 GlobalRecord.SCAN_CURSOR.set(global, accountId + 1);
             }
             if (phase == SCANNING && positionCount == 0 && becomesIdle(account)) {
-                accounts.setIdle(account, true);
+                accounts.setScanLevel(account, ScanLevels.IDLE);
             }
         }
     }
 
-    private int findAccountIdFrom(int minId) {
+    private int findAccountIdFrom(int minId, int maxLevel) {
         if (state.getRules().skipsUnusedAccountIds()) {
-            return accounts.activeIds.findIdFrom(minId);
+            return accounts.findScannedIdFrom(minId, maxLevel);
         }
         return minId <= accounts.getMaxAccountId() ? minId : IdSet.NO_ID;
     }
 
     private int computeVisitCost(int phase, int positionCount) {
-        if (phase == SCANNING && !hold.isActive() && state.getRules().hasConstantVisitCost()) {
-            return ROUTINE_VISIT_COST * (1 + positionCount / POSITIONS_PER_ROUTINE_VISIT);
+        if (state.getRules().hasScanLevels()) {
+            return 1 + Math.ceilDiv(positionCount, POSITIONS_PER_COST);
         }
         return 1 + positionCount * (phase == SCANNING ? 1 : RANK_COST);
     }
@@ -170,6 +170,14 @@ public final class RiskScan {
 
     private int beginScanning() {
         GlobalRecord.IS_SCAN_REQUESTED.set(global, 0);
+        int level = GlobalRecord.REQUESTED_SCAN_LEVEL.get(global);
+        GlobalRecord.SCAN_LEVEL.set(global, level);
+        GlobalRecord.REQUESTED_SCAN_LEVEL.set(global, ScanLevels.AT_RISK);
+        if (level > ScanLevels.AT_RISK) {
+            for (Market market : state.markets.getListedMarkets()) {
+                ScanLevels.centerBands(market, level);
+            }
+        }
         for (Market market : state.markets.changedMarkets.listMarkets()) {
             if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
                 market.prepareWrite();
@@ -217,6 +225,7 @@ public final class RiskScan {
         long settledPosition =
                 state.markets.getSettlingMarkets().length == 0 ? Table.NO_RECORD : leaveSettlingMarkets(account);
         if (settledPosition != Table.NO_RECORD) {
+            accounts.setScanLevel(account, ScanLevels.AT_RISK);
             boolean isBlocked = chargeOrder(liquidator.settlePosition(settledPosition));
             if (isBlocked && state.getRules().countsDeficitOfBlockedSettlement()) {
                 margin.evaluateAccount(account);
@@ -229,8 +238,10 @@ public final class RiskScan {
                 accounts.table.prepareWrite(account);
                 AccountRecord.IS_LIQUIDATING.set(account, 0);
             }
+            updateScanLevel(account);
             return true;
         }
+        accounts.setScanLevel(account, ScanLevels.AT_RISK);
         if (OutageGrace.isActive(state) && margin.equity >= 0 && AccountRecord.IS_LIQUIDATING.get(account) == 0) {
             if (state.getRules().holdsGainsUnderMargin()) {
                 // Any move can bankrupt the account. The end of the grace period requests the next scan.
@@ -247,6 +258,20 @@ public final class RiskScan {
         }
         haircut.recordEquity(margin.equity);
         return true;
+    }
+
+    /** An account without positions and orders stays in every scan, so that the idle check finds it. */
+    private void updateScanLevel(long account) {
+        if (!state.getRules().hasScanLevels()) {
+            return;
+        }
+        if (AccountRecord.POSITION_COUNT.get(account) > 0) {
+            margin.updateScanLevel(account, ScanLevels.MAX_BANDED);
+        } else {
+            boolean hasOnlyOrders =
+                    AccountRecord.OPEN_ORDER_COUNT.get(account) > 0 && AccountRecord.CASH.get(account) >= 0;
+            accounts.setScanLevel(account, hasOnlyOrders ? ScanLevels.ALL_ACTIVE : ScanLevels.AT_RISK);
+        }
     }
 
     /** Voids the account's orders in the settling markets, and returns its first position there, or no record. */

@@ -34,14 +34,14 @@ final class ScanPrefetcher {
     }
 
     /** Must precede each visit. The ranking phase reads every position, and the scanning phase only those in doubt. */
-    void prefetchFrom(int accountId, boolean isRanking) {
+    void prefetchFrom(int accountId, int maxLevel, boolean isRanking) {
         if (accountId < firstAccountId || accountId >= endAccountId) {
-            prefetchGroup(accountId, isRanking);
+            prefetchGroup(accountId, maxLevel, isRanking);
         }
         firstAccountId = accountId;
     }
 
-    private void prefetchGroup(int accountId, boolean isRanking) {
+    private void prefetchGroup(int accountId, int maxLevel, boolean isRanking) {
 
         int accountCount = 0;
         int positionCount = 0;
@@ -49,8 +49,8 @@ final class ScanPrefetcher {
         for (int i = 0; i < GROUP_ACCOUNT_COUNT && nextId != IdSet.NO_ID && positionCount < GROUP_POSITION_COUNT; i++) {
             long account = accounts.getAccount(nextId);
             endAccountId = nextId + 1;
-            nextId = accounts.activeIds.findIdFrom(endAccountId);
-            if (AccountRecord.POSITION_COUNT.get(account) > 0 && (isRanking || !margin.hasSafeBounds(account))) {
+            nextId = accounts.findScannedIdFrom(endAccountId, maxLevel);
+            if (AccountRecord.POSITION_COUNT.get(account) > 0 && (isRanking || !margin.hasSumsForVisit(account))) {
                 positionCount += AccountRecord.POSITION_COUNT.get(account);
                 groupAccounts[accountCount++] = account;
                 accounts.prefetchDirectory(account);
