@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference;
 
+import com.lucerna.exchange.reference.driver.QuoteMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
@@ -47,7 +48,10 @@ final class RandomHistory {
      */
     static final long EXTENDED_SEED_OFFSET = 1_000_000_000;
 
-    /** The generator's view of one (key, slot). */
+    /** Seeds from this value on also draw the commands of market makers. */
+static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
+
+/** The generator's view of one (key, slot). */
     private static final class Client {
         final int keyId;
         final int accountId;
@@ -82,7 +86,7 @@ final class RandomHistory {
     private final double bulkProbability;
     private final double versionChangeProbability;
     private final boolean isCalm;
-    private final boolean hasExtendedInputs;
+    private final boolean hasExtendedInputs; private final boolean hasMakers;
     private List<EncodedMessage> clockInputs = List.of();
     private int rulesVersion;
     private long position;
@@ -101,7 +105,7 @@ final class RandomHistory {
         this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
         this.executor = executor;
         this.coverage = coverage;
-        this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
+        this.hasMakers = seed >= MAKER_SEED_OFFSET; this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
         this.bulkProbability = draws.pickOne(0.0, 0.0, 0.0, 0.015);
     }
 
@@ -126,7 +130,7 @@ final class RandomHistory {
                 inputs.add(draws.corruptMessage(input));
             }
             executeBatch(draws.corruptBytes(EncodedMessage.joinList(inputs)));
-            runRandomQuery();
+            runRandomQuery(); if (hasMakers) { traders.forEach(trader -> executor.answerQuery(trader.accountId, Queries.encodeOrders(0, 20, new byte[0]))); }
             if (draws.drawChance(versionChangeProbability)) {
                 int drawnVersion = draws.pickElement(rulesVersions);
                 rulesVersion = Math.max(drawnVersion, executor.getMinRulesVersion());
@@ -255,7 +259,10 @@ final class RandomHistory {
                 : choice < 32 ? administrator : draws.pickElement(draws.drawChance(0.93) ? traders : clients);
         if (!client.isConnected && draws.drawChance(0.5)) {
             return encodeLogin(client);
-        } else if (choice < 24) {
+        } else if (hasMakers && choice >= 55 && choice < 60) {
+// This disconnect often names the connection before the present one.
+return Inputs.encodeTimedDisconnect(client.sessionId, client.connectionId - draws.drawInt(0, 1), 0);
+} else if (choice < 24) {
             generator.movePrices();
             return encodeRequests(client, List.of(generator.drawPriceReport()));
         } else if (choice < 32) {
@@ -349,7 +356,9 @@ final class RandomHistory {
                                         : draws.pickOne(0L, timeMs + 3000)));
     }
 
-    private EncodedMessage drawTradingCommand(Client client) {
+    private EncodedMessage drawTradingCommand(Client client) { if (hasMakers && draws.drawChance(0.35)) {
+executor.answerQuery(client.accountId, QuoteMessages.encodeGroupQuery(draws.pickOne(0, 0, 15, 16)));
+return generator.drawMakerCommand(); }
         int choice = draws.drawInt(0, 99);
         Optional<OrderEventDecoder> target =
                 drawOrderEvent(draws.drawChance(0.95) ? client.accountId : drawAccountId());

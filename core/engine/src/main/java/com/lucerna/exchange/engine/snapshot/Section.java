@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.snapshot;
 
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
+import com.lucerna.exchange.engine.state.StopSideRecord;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
@@ -25,7 +27,9 @@ enum Section {
     KEY(5, KeyRecord.LAYOUT, KeyRecord.CODEC),
     SESSION(6, SessionRecord.LAYOUT, SessionRecord.CODEC),
     RESULT(7, ResultRecord.LAYOUT, ResultRecord.CODEC),
-    OPEN_ORDER(8, OrderRecord.LAYOUT, OrderRecord.OPEN_CODEC),
+    QUOTE_GROUP(14, QuoteGroupRecord.LAYOUT, QuoteGroupRecord.CODEC),
+SPARED_STOPS(15, StopSideRecord.LAYOUT, StopSideRecord.CODEC),
+OPEN_ORDER(8, OrderRecord.LAYOUT, OrderRecord.OPEN_CODEC),
     CLOSED_ORDER(9, OrderRecord.LAYOUT, OrderRecord.CLOSED_CODEC),
     ORDER_CONDITION(10, OrderExtensionRecord.LAYOUT, OrderExtensionRecord.CODEC),
     IDEMPOTENCY(12, IdempotencyRecord.LAYOUT, IdempotencyRecord.CODEC),

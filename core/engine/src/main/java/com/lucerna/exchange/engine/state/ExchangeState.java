@@ -38,7 +38,10 @@ public final class ExchangeState {
     public final PositionSweeper positionSweeper;
 
     public final Sessions sessions = new Sessions(store);
-    public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
+    public final QuoteGroups quoteGroups = new QuoteGroups(store);
+public final OwnedOrders ownedOrders = new OwnedOrders(store, knownOrders, sessions, quoteGroups);
+public final StopSides stopSides = new StopSides(store, knownOrders);
+public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
 
     /** Whether the present batch has had a {@code MemoryPressureInput}. No snapshot needs it. */
@@ -56,7 +59,7 @@ public final class ExchangeState {
         markets = new Markets(store, knownOrders.table, treeNodes, shardCount);
         marginSums = new MarginSums(accounts, markets);
         openOrders =
-                new OpenOrders(store, knownOrders, lastOrderEvents, accounts, markets, marginSums, treeNodes, global);
+                new OpenOrders(store, knownOrders, ownedOrders, stopSides, lastOrderEvents, accounts, markets, marginSums, treeNodes, global);
         positionSweeper = new PositionSweeper(accounts);
     }
 
@@ -76,10 +79,14 @@ public final class ExchangeState {
                 && Math.max(accounts.getMaxAccountId(), sessions.getMaxKeyId()) <= limits.maxId()
                 && sessions.getKeyCount() <= limits.maxKeyCount()
                 && sessions.getSessionCount() <= limits.maxSessionCount();
-        return isWithinLimits && !openOrders.hasUntriggeredRemainder() ? RulesVersion.OLDEST : RulesVersion.V5;
+        return isWithinLimits && !usesQuotesOrCancelScopes() && !openOrders.hasUntriggeredRemainder() ? RulesVersion.OLDEST : RulesVersion.V5;
     }
 
-    /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
+    private boolean usesQuotesOrCancelScopes() {
+return quoteGroups.table.getRecordCount() != 0 || !ownedOrders.isEmpty() || sessions.hasDisconnectScopes() || timers.hasSparingSwitches() || openOrders.hasSparedStops();
+}
+
+/** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < getMinRulesVersion()) {
             throw new IllegalArgumentException(
@@ -95,7 +102,7 @@ public final class ExchangeState {
                 LegacyListenKeys.exportRegisters(this);
             }
             if (rulesVersion < RulesVersion.V5) {
-                idempotency.moveRejections(knownOrders);
+                idempotency.moveRejections(knownOrders); sessions.clearInvalidations();
             }
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();
@@ -197,7 +204,7 @@ public final class ExchangeState {
         return globalTable.getLiveBytes()
                 + treeNodes.getLiveBytes()
                 + accounts.getLiveBytes()
-                + knownOrders.getLiveBytes()
+                + knownOrders.getLiveBytes() + ownedOrders.getLiveBytes() + stopSides.getLiveBytes()
                 + idempotency.getLiveBytes()
                 + markets.getLiveBytes()
                 + sessions.getLiveBytes();

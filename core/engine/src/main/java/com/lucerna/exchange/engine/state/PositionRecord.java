@@ -58,7 +58,10 @@ public final class PositionRecord {
     /** The position is in a deleveraging queue if this equals the exchange's ranking number. */
     public static final Field.Uint48 RANKING_NUMBER = LAYOUT.addUint48("rankingNumber");
 
-    public static final RecordCodec CODEC = new RecordCodec(List.of(
+    /** Whether the armed dead-man timer spares the orders with a trigger. */
+public static final Field.Uint8 SPARES_STOPS = LAYOUT.addUint8("sparesStops");
+
+public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ACCOUNT_ID,
                     MARKET_ID,
                     LOTS,
@@ -71,7 +74,7 @@ public final class PositionRecord {
                     RANKING_NUMBER,
                     RANKING_SCORE,
                     DEAD_MAN_DEADLINE_MS,
-                    STEP_STATE))
+                    STEP_STATE, SPARES_STOPS)).introduceFields(RulesVersion.V5, SPARES_STOPS)
             .introduceFields(RulesVersion.V4, STEP_STATE);
 
     private PositionRecord() {}

@@ -83,7 +83,7 @@ public final class BatchExecutor {
         CommandDispatcher dispatcher = new CommandDispatcher(
                 state,
                 context.input,
-                context.orders,
+                context.orders, context.quotes,
                 massCancels,
                 context.ledger,
                 oracle,

@@ -1,5 +1,14 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.protocol.sbe.DisconnectScope;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
+import com.lucerna.exchange.engine.trading.order.QuoteCommands;
+import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
@@ -40,7 +49,7 @@ final class CommandDispatcher {
 
     private final ExchangeState state;
     private final InputBuffer input;
-    private final OrderCommands orders;
+    private final OrderCommands orders; private final QuoteCommands quotes;
     private final MassCancels massCancels;
     private final Ledger ledger;
     private final PriceOracle oracle;
@@ -48,7 +57,11 @@ final class CommandDispatcher {
     private final Administration administration;
     private final ListenKeys listenKeys;
     private final CommandResult result;
-    private final MassCancelDecoder massCancel = new MassCancelDecoder();
+    private final MassQuoteDecoder massQuote = new MassQuoteDecoder();
+private final SetQuoteProtectionDecoder protection = new SetQuoteProtectionDecoder();
+private final ResetQuoteProtectionDecoder protectionReset = new ResetQuoteProtectionDecoder();
+private final SetDisconnectScopeDecoder disconnectScope = new SetDisconnectScopeDecoder();
+private final MassCancelDecoder massCancel = new MassCancelDecoder();
     private final SetDeadManSwitchDecoder deadManSwitch = new SetDeadManSwitchDecoder();
     private final UpdateListenKeyDecoder listenKeyUpdate = new UpdateListenKeyDecoder();
     private final WithdrawDecoder withdraw = new WithdrawDecoder();
@@ -57,7 +70,7 @@ final class CommandDispatcher {
     CommandDispatcher(
             ExchangeState state,
             InputBuffer input,
-            OrderCommands orders,
+            OrderCommands orders, QuoteCommands quotes,
             MassCancels massCancels,
             Ledger ledger,
             PriceOracle oracle,
@@ -66,7 +79,7 @@ final class CommandDispatcher {
             ListenKeys listenKeys,
             CommandResult result) {
         this.state = state;
-        this.orders = orders;
+        this.orders = orders; this.quotes = quotes;
         this.massCancels = massCancels;
         this.ledger = ledger;
         this.oracle = oracle;
@@ -88,7 +101,10 @@ final class CommandDispatcher {
             }
         };
         handlers[PlaceConditionalOrderDecoder.TEMPLATE_ID] = handlers[PlaceOrderDecoder.TEMPLATE_ID];
-        handlers[CancelOrderDecoder.TEMPLATE_ID] = new Handler() {
+        handlers[MassQuoteDecoder.TEMPLATE_ID] = new Handler() {
+@Override ResultCode executeCommand(long session, int accountId, long message) {
+return quotes.replaceQuotes(session, accountId, input.wrapDecoder(massQuote, message)); } };
+handlers[CancelOrderDecoder.TEMPLATE_ID] = new Handler() {
             @Override
             ResultCode executeCommand(long session, int accountId, long message) {
                 return orders.cancelOrder(accountId, message);
@@ -121,9 +137,19 @@ final class CommandDispatcher {
             case CancelMatchingOrderDecoder.TEMPLATE_ID -> orders.cancelMatchingOrder(accountId, message);
             case AmendMatchingOrderDecoder.TEMPLATE_ID -> orders.amendMatchingOrder(accountId, message);
             case MassCancelDecoder.TEMPLATE_ID ->
-                massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message));
+                massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message), /* sparesStops= */ false);
             case SetDeadManSwitchDecoder.TEMPLATE_ID ->
-                massCancels.setDeadManSwitch(accountId, input.wrapDecoder(deadManSwitch, message));
+                massCancels.setDeadManSwitch(accountId, input.wrapDecoder(deadManSwitch, message), /* sparesStops= */ false);
+// These two messages have the fields of the two above.
+case MassCancelSparingStopsDecoder.TEMPLATE_ID -> massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message), /* sparesStops= */ true);
+case SetDeadManSwitchSparingStopsDecoder.TEMPLATE_ID -> massCancels.setDeadManSwitch(accountId, input.wrapDecoder(deadManSwitch, message), /* sparesStops= */ true);
+case SetDisconnectScopeDecoder.TEMPLATE_ID -> {
+input.wrapDecoder(disconnectScope, message);
+state.sessions.setDisconnectScope(session, disconnectScope.scope() == DisconnectScope.SESSION, disconnectScope.sparesStops() == Flag.YES);
+yield ResultCode.OK;
+}
+case SetQuoteProtectionDecoder.TEMPLATE_ID -> quotes.setProtection(accountId, input.wrapDecoder(protection, message));
+case ResetQuoteProtectionDecoder.TEMPLATE_ID -> quotes.resetProtection(accountId, input.wrapDecoder(protectionReset, message).groupId());
             case WithdrawDecoder.TEMPLATE_ID ->
                 ledger.withdrawCash(
                         state.accounts.getAccount(accountId),

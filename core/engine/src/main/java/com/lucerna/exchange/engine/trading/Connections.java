@@ -122,12 +122,16 @@ final class Connections {
             return;
         }
         long lastOrderId = SessionRecord.SUPERSEDED_ORDER_ID.get(session);
-        for (Market market : state.markets.getListedMarkets()) {
-            long position = state.accounts.getPosition(SessionRecord.ACCOUNT_ID.get(session), market.id);
-            state.openOrders.voidOrdersUpTo(position, Sides.BUY, OrderReason.DISCONNECT, lastOrderId);
-            state.openOrders.voidOrdersUpTo(position, Sides.SELL, OrderReason.DISCONNECT, lastOrderId);
-        }
         sessions.setSupersession(session, 0, 0);
+if (SessionRecord.HAS_SESSION_SCOPE.get(session) != 0) {
+state.ownedOrders.invalidateOrders(session, lastOrderId);
+return;
+}
+boolean sparesStops = SessionRecord.SPARES_STOPS.get(session) != 0;
+for (Market market : state.markets.getListedMarkets()) {
+            long position = state.accounts.getPosition(SessionRecord.ACCOUNT_ID.get(session), market.id);
+            state.openOrders.voidOrdersUpTo(position, Sides.BUY, OrderReason.DISCONNECT, lastOrderId, sparesStops);
+            state.openOrders.voidOrdersUpTo(position, Sides.SELL, OrderReason.DISCONNECT, lastOrderId, sparesStops); }
     }
 
     /**

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.trading.order.QuoteCommands;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.trading.account.GainHold;
@@ -31,7 +32,7 @@ final class ExecutionContext {
     final OrderRemover remover;
     final Matcher matcher;
     final EntryChecks entryChecks;
-    final OrderCommands orders;
+    final OrderCommands orders; final QuoteCommands quotes;
 
     ExecutionContext(ExchangeState state) {
         counters = new ExecutionCounters(state);
@@ -46,6 +47,6 @@ final class ExecutionContext {
         remover = new OrderRemover(state, events, result);
         matcher = new Matcher(state, margin, ledger, remover, events, result, stepBudget);
         entryChecks = new EntryChecks(state, margin, result, stepBudget);
-        orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result, counters);
+        orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result, counters); quotes = new QuoteCommands(state, margin, orders, matcher, remover, result, stepBudget, counters);
     }
 }

@@ -1,5 +1,12 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
@@ -89,7 +96,7 @@ final class MessageValidator {
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
         if (decoder instanceof SteadyTimeInputDecoder
-                || decoder instanceof AbsenceInputDecoder
+                || decoder instanceof AbsenceInputDecoder || decoder instanceof MassQuoteDecoder || decoder instanceof SetQuoteProtectionDecoder || decoder instanceof ResetQuoteProtectionDecoder || decoder instanceof QuoteGroupQueryDecoder || decoder instanceof SetDisconnectScopeDecoder || decoder instanceof MassCancelSparingStopsDecoder || decoder instanceof SetDeadManSwitchSparingStopsDecoder
                 || decoder instanceof SetInsuranceCapDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();
         }
@@ -145,7 +152,12 @@ final class MessageValidator {
                 Short.BYTES + MessageList.getMessageLength(buffer, offset);
             case ReportPricesDecoder _ ->
                 measureGroup(buffer, offset, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
-            case SetMarketDecoder _ -> measureGroup(buffer, offset, SetMarketDecoder.TiersDecoder.sbeBlockLength());
+            case MassQuoteDecoder _ -> {
+int bidBytes = measureGroup(buffer, offset, MassQuoteDecoder.BidsDecoder.sbeBlockLength());
+int askBytes = bidBytes < 0 ? -1 : measureGroup(buffer, offset + bidBytes, MassQuoteDecoder.AsksDecoder.sbeBlockLength());
+yield askBytes < 0 ? -1 : bidBytes + askBytes;
+}
+case SetMarketDecoder _ -> measureGroup(buffer, offset, SetMarketDecoder.TiersDecoder.sbeBlockLength());
             default -> 0;
         };
     }
@@ -174,7 +186,9 @@ final class MessageValidator {
                 areDefined(command.requiresTrigger().value());
             case AmendMatchingOrderDecoder command -> areDefined(command.side().value());
             case UpdateListenKeyDecoder command -> areDefined(command.action().value());
-            case MassCancelDecoder command -> areDefined(command.side().value());
+            case MassCancelSparingStopsDecoder command -> areDefined(command.side().value());
+case SetDisconnectScopeDecoder command -> areDefined(command.scope().value(), command.sparesStops().value());
+case MassCancelDecoder command -> areDefined(command.side().value());
             case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
             case SetMarketModeDecoder command ->
                 command.mode().value()

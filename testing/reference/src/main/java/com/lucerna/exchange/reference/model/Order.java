@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import org.jspecify.annotations.Nullable;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -28,6 +29,13 @@ final class Order {
     boolean isMarket;
     boolean isVoided;
     boolean isSuspended;
+@Nullable QuoteGroup quoteGroup;
+
+/** The session whose disconnect cancels only its own orders, or 0. */
+int sessionId;
+
+boolean isInvalidatedBySession;
+boolean isInvalidatedByGroup; long invalidatingFillNumber;
     long priceTicks;
     long quantityLots;
     long filledLots;
@@ -79,10 +87,11 @@ final class Order {
         return status == OrderStatus.OPEN || status == OrderStatus.UNTRIGGERED;
     }
 
-    /** Returns whether the order is open and not voided. */
+    /** Returns whether the order is open, and neither voided nor invalidated. */
     boolean isActive() {
-        return isOpen() && !isVoided;
-    }
+        return isOpen() && !isVoided && !isInvalidated(); }
+
+boolean isInvalidated() { return isOpen() && (isInvalidatedBySession || isInvalidatedByGroup); }
 
     boolean isExpired(long nowMs) {
         return timeInForce == TimeInForce.GTD && expireTimeMs <= nowMs;
@@ -99,10 +108,10 @@ final class Order {
     }
 
     OrderStatus getVisibleStatus() {
-        return isVoided ? OrderStatus.CANCELLED : status;
+        return isVoided || isInvalidated() ? OrderStatus.CANCELLED : status;
     }
 
-    OrderReason getVisibleReason() {
+    OrderReason getVisibleReason() { if (!isVoided && isInvalidated()) { return isInvalidatedByGroup ? OrderReason.QUOTE_PROTECTION : OrderReason.DISCONNECT; }
         return isVoided
                 ? Objects.requireNonNull(account.getPosition(market).voidReasons.get(side))
                 : closeReason;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.RulesVersion;
@@ -53,7 +54,7 @@ final class OrderEntry {
         this.idempotency = idempotency;
     }
 
-    Outcome placeOrder(Account account, int slot, OrderRequest request, EncodedMessage message) {
+    Outcome placeOrder(Account account, Session session, OrderRequest request, EncodedMessage message) {
         boolean isImmediate = request.timeInForce == TimeInForce.IOC || request.timeInForce == TimeInForce.FOK;
         require(!request.isPostOnly || !(request.isMarket || isImmediate), ResultCode.MALFORMED);
         require(request.clientOrderId.matches("[!-~]{0,36}"), ResultCode.INVALID_CLIENT_ORDER_ID);
@@ -63,7 +64,7 @@ final class OrderEntry {
                     .withDetails(duplicate.getVisibleReason(), idempotency.compareRequest(duplicate, message));
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
-        order.isFromWebApi = Arithmetic.isInRange(slot, 256, 32_767)
+        order.sessionId = session.getOwnerId(order.triggerKind); order.isFromWebApi = Arithmetic.isInRange(session.slot, 256, 32_767)
                 && !order.clientOrderId.isEmpty()
                 && state.hasRules(RulesVersion.V3);
         if (!order.isFromWebApi || !state.hasRules(RulesVersion.V4)) {
@@ -215,7 +216,7 @@ final class OrderEntry {
         }
     }
 
-    private static void checkPriceBand(Order order, long priceTicks) {
+    static void checkPriceBand(Order order, long priceTicks) {
         long edgeTicks = order.market.computeEdgePrice(order.side, order.market.parameters.priceBandPpm);
         require(order.side == Side.BUY ? priceTicks <= edgeTicks : priceTicks >= edgeTicks, ResultCode.PRICE_BAND);
     }
@@ -223,15 +224,7 @@ final class OrderEntry {
     /** Checks 16 to 18, for an order whose remainder grows by {@code addedLots}, which may be negative. */
     private void checkAddedRisk(Order order, long priceTicks, long addedLots) {
         Market market = order.market;
-        Account account = order.account;
-        if (!order.isReduceOnly) {
-            long exposureLots = account.computeExposureLots(market, order.side) + addedLots;
-            long capLots = market.parameters.maxOpenInterestLots;
-            ResultCode code =
-                    state.hasRules(RulesVersion.V5) ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;
-            require(exposureLots <= market.parameters.maxPositionLots, code);
-            require(exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots, code);
-        }
+        if (!order.isReduceOnly) { checkExposure(state, order, addedLots);}
         require(
                 !order.canRest() || (hasRoomForLevel(order, priceTicks) && (order.isReduceOnly || hasMemory(order))),
                 ResultCode.LIMIT_EXCEEDED);
@@ -242,16 +235,26 @@ final class OrderEntry {
                     ResultCode.POST_ONLY_WOULD_CROSS);
         }
         if (!order.isReduceOnly) {
-            long addedMargin = account.computeMarketInitialMargin(market, order.side, addedLots)
+            checkInitialMargin(order, addedLots);}
+    }
+
+    static void checkExposure(ExchangeState state, Order order, long addedLots) {Market market = order.market; Account account = order.account;long exposureLots = account.computeExposureLots(market, order.side) + addedLots;
+            long capLots = market.parameters.maxOpenInterestLots;
+            ResultCode code =
+                    state.hasRules(RulesVersion.V5) ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;
+            require(exposureLots <= market.parameters.maxPositionLots, code);
+            require(exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots, code);
+        }
+
+static void checkInitialMargin(Order order, long addedLots) {Market market = order.market; Account account = order.account;long addedMargin = account.computeMarketInitialMargin(market, order.side, addedLots)
                     - account.computeMarketInitialMargin(market, order.side, 0);
             require(
                     addedMargin <= 0
                             || account.computeEquity() >= Math.addExact(account.computeInitialMargin(), addedMargin),
                     ResultCode.INSUFFICIENT_MARGIN);
         }
-    }
 
-    private boolean hasRoomForLevel(Order order, long priceTicks) {
+private boolean hasRoomForLevel(Order order, long priceTicks) {
         if (state.hasRules(RulesVersion.V4) && order.account.openOrders.size() >= 16) {
             return hasFewerLevelsThan(MAX_PRICE_LEVELS / 2);
         }
@@ -341,11 +344,10 @@ final class OrderEntry {
         return Outcome.describeOrder(ResultCode.OK, order);
     }
 
-    Outcome massCancelOrders(Account account, MassCancelDecoder command) {
-        state.selectMarkets(command.marketId());
+    Outcome massCancelOrders(Account account, int marketId, SideFilter sides, boolean sparesStops) { state.selectMarkets(marketId);
         return Outcome.createFromCode(
                 ResultCode.OK,
-                registry.voidOrders(account, command.marketId(), command.side(), OrderReason.MASS_CANCEL));
+                registry.voidOrders(account, marketId, sides, OrderReason.MASS_CANCEL, sparesStops));
     }
 
     /** Returns the orders whose trigger is due, in firing order. */

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.reference.model;
 
+import java.util.Objects;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -52,7 +54,7 @@ final class OrderRegistry {
         order.isVoided = false;
         order.closeTimeMs = state.nowMs - state.outageMs;
         state.openOrders.remove(order.id);
-        order.account.openOrders.remove(order.id);
+        order.account.openOrders.remove(order.id); order.account.getPosition(order.market).sparedOrderIds.keySet().removeIf(side -> order.account.openOrders.values().stream().noneMatch(other -> other.isVoided && other.side == side && other.market.id == order.market.id));
         if (!order.clientOrderId.isEmpty()) {
             (order.isFromWebApi ? state.closedWebOrders : state.closedOrders).addLast(order);
             if (state.closedOrders.size() > MAX_CLOSED_ORDERS && !state.hasRules(RulesVersion.V3)) {
@@ -72,9 +74,7 @@ final class OrderRegistry {
 
     /** Returns why an open order can no longer trade, if it is voided, expired or suspended. */
     Optional<OrderReason> findLapseReason(Order order) {
-        if (order.isVoided) {
-            return Optional.ofNullable(
-                    order.account.getPosition(order.market).voidReasons.get(order.side));
+        if (order.isVoided || order.isInvalidated()) { return Optional.of(order.getVisibleReason());
         }
         if (order.isExpired(state.latestMs)) {
             return Optional.of(OrderReason.EXPIRED);
@@ -83,13 +83,15 @@ final class OrderRegistry {
     }
 
     /** Voids the account's orders in {@code marketId} (0 for all), and returns their number. */
-    int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason) {
-        List<Order> orders = account.openOrders.values().stream()
+    int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason) { return voidOrders(account, marketId, sides, reason, /* sparesStops= */ false); }
+
+int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
+List<Order> orders = account.openOrders.values().stream().filter(order -> !sparesStops || order.triggerKind == TriggerKind.NONE)
                 .filter(order -> !order.isVoided && (marketId == 0 || order.market.id == marketId))
                 .filter(order -> sides == SideFilter.BOTH || (sides == SideFilter.BUY) == (order.side == Side.BUY))
                 .toList();
         for (Order order : orders) {
-            order.isVoided = true;
+            order.isVoided = true; account.getPosition(order.market).sparedOrderIds.merge(order.side, sparesStops ? state.lastOrderId : 0, Math::max);
             account.getPosition(order.market).voidReasons.put(order.side, reason);
         }
         return orders.size();
@@ -134,7 +136,11 @@ final class OrderRegistry {
                         .thenComparingInt(order -> order.account.id)
                         .thenComparingInt(order -> order.market.id)
                         .thenComparing(order -> order.side));
-        return Stream.concat(expiredOrders, voidedOrders);
+        Stream<Order> sessionOrders = state.openOrders.values().stream().filter(order -> order.isInvalidatedBySession).sorted(Comparator.comparingInt(order -> -order.sessionId));
+Stream<Order> quotes = state.openOrders.values().stream().filter(order -> order.isInvalidatedByGroup)
+.sorted(Comparator.<Order>comparingInt(order -> order.account.id).thenComparingInt(order -> Objects.requireNonNull(order.quoteGroup).id)
+.thenComparingLong(order -> order.invalidatingFillNumber).thenComparingInt(order -> order.market.id).thenComparing(order -> order.side));
+return Stream.of(expiredOrders, voidedOrders, sessionOrders, quotes).flatMap(orders -> orders).distinct();
     }
 
     void removeLapsedOrders(int inputBytes) {

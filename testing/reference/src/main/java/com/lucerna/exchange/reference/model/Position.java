@@ -15,7 +15,11 @@ final class Position {
     final Market market;
     final Map<Side, OrderReason> voidReasons = new TreeMap<>();
 
-    long lots;
+    
+/** For each side with voided orders, the id up to which stops were spared. */
+final Map<Side, Long> sparedOrderIds = new TreeMap<>();
+
+long lots;
     long cost;
     long fundingIndex;
 

@@ -192,7 +192,7 @@ final class Pricing {
         return market.computeLevels(
                 side,
                 order -> !state.hasRules(RulesVersion.V4)
-                        || !(order.isVoided || order.isSuspended || order.isExpired(state.latestMs)));
+                        || !(!order.isActive() || order.isSuspended || order.isExpired(state.latestMs)));
     }
 
     private void sampleBasis(Market market, long maxBasisTicks) {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -61,7 +63,7 @@ final class QueryReplies {
                                     .toList(),
                             new byte[0]);
                 }
-                case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
+                case QuoteGroupQueryDecoder query -> describeQuoteGroup(state.getAccount(accountId).getQuoteGroup(query.groupId())); case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
                 case DepthQueryDecoder query -> describeDepth(state.getMarket(query.marketId()), query.levelCount());
                 case BookQueryDecoder query -> listBook(query);
                 case ExchangeQueryDecoder _ -> describeExchange(rulesVersion);
@@ -85,7 +87,7 @@ final class QueryReplies {
                 .depositedTotal(account.depositedTotal)
                 .withdrawnTotal(account.withdrawnTotal)
                 .openOrderCount((int) account.openOrders.values().stream()
-                        .filter(Order::isActive)
+                        .filter(order -> !order.isVoided)
                         .count());
         List<Position> positions = account.positions.values().stream()
                 .filter(position -> position.lots != 0
@@ -334,4 +336,11 @@ final class QueryReplies {
         require(side == 0 || side == 1, ResultCode.MALFORMED);
         return Side.get(side);
     }
+
+private MessageEncoderFlyweight describeQuoteGroup(QuoteGroup group) {
+return writer.begin(new QuoteGroupReplyEncoder()).windowMs(group.protection.windowMs()).freezeMs(group.protection.freezeMs())
+.maxNotional(group.protection.maxNotional()).maxNetNotional(group.protection.maxNetNotional())
+.notional(Math.min(group.listFills(state.steadyMs).map(Math::abs).sum(), 1L << 60)).netNotional(group.listFills(state.steadyMs).sum())
+.isFrozen(group.isFrozen(state.steadyMs) ? Flag.YES : Flag.NO);
+}
 }

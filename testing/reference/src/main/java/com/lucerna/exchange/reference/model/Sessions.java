@@ -147,9 +147,7 @@ final class Sessions {
                     && state.steadyMs <= session.supersededTimeMs + 5_000
                     && session.supersededTimeMs >= graceEndMs) {
                 session.supersededTimeMs = 0;
-                session.key.account().openOrders.values().stream()
-                        .filter(order -> order.id <= session.supersededOrderId)
-                        .forEach(order -> UnconfirmedStep.voidOrder(order, OrderReason.DISCONNECT));
+                session.cancelOrders(session.supersededOrderId);
             }
         }
         findConnectedSession(input.sessionId(), input.connectionId()).ifPresent(session -> {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import java.util.HashMap;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.RulesVersion;
@@ -16,32 +17,32 @@ final class Timers {
     private static final long MAX_TIMEOUT_MS = 86_400_000;
 
     private final ExchangeState state;
-    private final OrderRegistry registry;
+    private final OrderRegistry registry; private final Map<ExchangeState.TimerId, Boolean> sparesStopsByTimer = new HashMap<>();
 
     Timers(ExchangeState state, OrderRegistry registry) {
         this.state = state;
         this.registry = registry;
     }
 
-    Outcome setDeadManSwitch(Account account, SetDeadManSwitchDecoder command) {
-        state.selectMarkets(command.marketId());
-        require(Arithmetic.isInRange(command.timeoutMs(), 0, MAX_TIMEOUT_MS), ResultCode.INVALID_EXPIRY);
-        var timerId = new ExchangeState.TimerId(false, account.id, command.marketId());
-        if (command.timeoutMs() > 0 && !state.timerDeadlinesMs.containsKey(timerId)) {
+    Outcome setDeadManSwitch(Account account, int marketId, long timeoutMs, boolean sparesStops) {
+        state.selectMarkets(marketId);
+        require(Arithmetic.isInRange(timeoutMs, 0, MAX_TIMEOUT_MS), ResultCode.INVALID_EXPIRY);
+        var timerId = new ExchangeState.TimerId(false, account.id, marketId);
+        if (timeoutMs > 0 && !state.timerDeadlinesMs.containsKey(timerId)) {
             require(state.hasRoomForPosition(), ResultCode.LIMIT_EXCEEDED);
-            if (state.hasMemoryPressure && state.hasRules(RulesVersion.V5) && command.marketId() != 0) {
+            if (state.hasMemoryPressure && state.hasRules(RulesVersion.V5) && marketId != 0) {
                 require(
-                        account.openOrders.values().stream().anyMatch(order -> order.market.id == command.marketId()),
+                        account.openOrders.values().stream().anyMatch(order -> order.market.id == marketId),
                         ResultCode.LIMIT_EXCEEDED);
             }
         }
         state.timerDeadlinesMs.remove(timerId);
-        state.unconfirmedStep.recordArming(timerId);
-        if (command.timeoutMs() > 0) {
-            state.timerDeadlinesMs.put(timerId, state.steadyMs + command.timeoutMs());
+        state.unconfirmedStep.recordArming(timerId); sparesStopsByTimer.put(timerId, sparesStops);
+        if (timeoutMs > 0) {
+            state.timerDeadlinesMs.put(timerId, state.steadyMs + timeoutMs);
         }
         return Outcome.createFromCode(
-                ResultCode.OK, command.timeoutMs() == 0 ? 0 : state.latestMs + command.timeoutMs());
+                ResultCode.OK, timeoutMs == 0 ? 0 : state.latestMs + timeoutMs);
     }
 
     /** Returns the timers that are due, in firing order. */
@@ -63,18 +64,16 @@ final class Timers {
                 .toList()) {
             state.timerDeadlinesMs.remove(timerId);
             if (timerId.isDisconnect()) {
-                registry.voidOrders(
-                        state.sessions.get(timerId.ownerId() - 1).key.account(),
-                        0,
-                        SideFilter.BOTH,
-                        OrderReason.DISCONNECT);
+                state.sessions.get(timerId.ownerId() - 1).cancelOrders(state.lastOrderId);
             } else {
                 registry.voidOrders(
                         state.getAccount(timerId.ownerId()),
                         timerId.marketId(),
                         SideFilter.BOTH,
-                        OrderReason.DEAD_MAN_SWITCH);
+                        OrderReason.DEAD_MAN_SWITCH, sparesStopsByTimer.getOrDefault(timerId, false));
             }
         }
     }
+
+boolean hasSparingSwitches() { return state.timerDeadlinesMs.keySet().stream().anyMatch(id -> sparesStopsByTimer.getOrDefault(id, false)); }
 }

@@ -70,8 +70,7 @@ final class UnconfirmedStep {
     }
 
     static void voidOrder(Order order, OrderReason reason) {
-        if (order.isActive()) {
-            order.isVoided = true;
+        if (order.isOpen() && !order.isVoided) { order.isVoided = true;
             order.account.getPosition(order.market).voidReasons.put(order.side, reason);
         }
     }

@@ -161,18 +161,20 @@ public final class EntryChecks {
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
 
-    private ResultCode checkExposure(OrderRequest request, long position, Market market) {
-        int side = request.getSide();
+    /** Returns whether {@code addedLots} more open on a side break the market's limit of a position or of open interest. */
+static boolean exceedsPositionLimit(long position, Market market, int side, long addedLots) {
         long exposureLots = (long) Sides.getSign(side) * PositionRecord.LOTS.get(position)
                 + PositionRecord.getOpenLots(position, side)
-                + request.lots
-                - request.replacedLots;
+                + addedLots;
         long maxOpenInterestLots = MarketRecord.MAX_OPEN_INTEREST_LOTS.get(market.record);
-        boolean isOverLimit = exposureLots > MarketRecord.MAX_POSITION_LOTS.get(market.record)
+        return exposureLots > MarketRecord.MAX_POSITION_LOTS.get(market.record)
                 || (maxOpenInterestLots != 0
                         && exposureLots > 0
                         && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) >= maxOpenInterestLots);
-        if (!isOverLimit) {
+        }
+
+private ResultCode checkExposure(OrderRequest request, long position, Market market) {
+if (!exceedsPositionLimit(position, market, request.getSide(), request.lots - request.replacedLots)) {
             return ResultCode.OK;
         }
         return state.getRules().hasPositionLimitCode() ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;

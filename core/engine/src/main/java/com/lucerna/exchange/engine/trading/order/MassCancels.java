@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.order;
 
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
@@ -27,15 +28,15 @@ public final class MassCancels {
         this.result = result;
     }
 
-    public ResultCode cancelOrders(int accountId, MassCancelDecoder command) {
+    public ResultCode cancelOrders(int accountId, MassCancelDecoder command, boolean sparesStops) {
         if (state.markets.selectMarkets(command.marketId()) == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        result.setValue(remover.voidOrders(accountId, command.marketId(), command.side(), OrderReason.MASS_CANCEL));
+        result.setValue(remover.voidOrders(accountId, command.marketId(), command.side(), OrderReason.MASS_CANCEL, sparesStops));
         return ResultCode.OK;
     }
 
-    public ResultCode setDeadManSwitch(int accountId, SetDeadManSwitchDecoder command) {
+    public ResultCode setDeadManSwitch(int accountId, SetDeadManSwitchDecoder command, boolean sparesStops) {
         if (state.markets.selectMarkets(command.marketId()) == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
@@ -47,7 +48,7 @@ public final class MassCancels {
         if (deadlineMs != 0 && PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) == 0 && !hasRoomForSwitch(position)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
-        state.timers.setDeadManDeadline(position, deadlineMs);
+        state.timers.setDeadManDeadline(position, deadlineMs); state.timers.setSparesStops(position, sparesStops && deadlineMs != 0);
         state.unconfirmedStep.recordArming(position);
         result.setValue(deadlineMs == 0 ? 0 : RuleClocks.getLatestMs(state.global) + command.timeoutMs());
         return ResultCode.OK;
@@ -71,7 +72,7 @@ public final class MassCancels {
             if (timers.isNextDisconnectTimer()) {
                 if (!state.unconfirmedStep.trySuspendAccountOrders(owner)) {
                     timers.disarmDisconnectTimer(owner);
-                    remover.voidAllOrders(SessionRecord.ACCOUNT_ID.get(owner), OrderReason.DISCONNECT);
+                    cancelOnDisconnect(owner);
                 }
             } else if (!state.unconfirmedStep.trySuspendOrders(owner)) {
                 timers.setDeadManDeadline(owner, 0);
@@ -80,8 +81,16 @@ public final class MassCancels {
                         PositionRecord.ACCOUNT_ID.get(owner),
                         PositionRecord.MARKET_ID.get(owner),
                         SideFilter.BOTH,
-                        OrderReason.DEAD_MAN_SWITCH);
+                        OrderReason.DEAD_MAN_SWITCH, PositionRecord.SPARES_STOPS.get(owner) != 0); timers.setSparesStops(owner, false);
             }
         }
     }
+
+private void cancelOnDisconnect(long session) {
+if (SessionRecord.HAS_SESSION_SCOPE.get(session) != 0) {
+state.ownedOrders.invalidateOrders(session, GlobalRecord.LAST_ORDER_ID.get(state.global));
+} else {
+remover.voidOrders(SessionRecord.ACCOUNT_ID.get(session), 0, SideFilter.BOTH, OrderReason.DISCONNECT, SessionRecord.SPARES_STOPS.get(session) != 0);
+}
+}
 }

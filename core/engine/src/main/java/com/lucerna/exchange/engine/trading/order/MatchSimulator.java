@@ -1,5 +1,9 @@
 package com.lucerna.exchange.engine.trading.order;
 
+import java.util.Arrays;
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
+import com.lucerna.exchange.engine.state.QuoteGroups;
+import com.lucerna.exchange.protocol.QuoteLimits;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.BookSide;
@@ -33,6 +37,10 @@ final class MatchSimulator {
     private final int[] pendingLots = new int[positions.length];
     private final long[] pendingEquities = new long[positions.length];
     private int partyCount;
+
+/** The simulated fills of each party's quote groups. */
+private final long[] pendingNotionals = new long[positions.length * QuoteLimits.GROUP_COUNT];
+
     /** An open-addressed table of parties by position. An entry is valid only if {@link #partySlots} points back at it. */
     private final int[] partyBySlot = new int[1 << SLOT_BITS];
 
@@ -168,13 +176,19 @@ final class MatchSimulator {
                     : OrderReason.SELF_TRADE;
         }
         int takerSide = request.getSide();
+long group = state.ownedOrders.getGroup(maker);
+int groupSlot = party * QuoteLimits.GROUP_COUNT + QuoteGroupRecord.KEY.get(group) % QuoteLimits.GROUP_COUNT;
+if (pendingNotionals[groupSlot] > 0 && QuoteGroups.reachesLimit(group, Sides.getOpposite(takerSide), pendingNotionals[groupSlot], state.getSteadyMs())) {
+// The matcher removes this quote without a step, so it never needs more steps than the dry run.
+return null;
+}
         int makerLots = Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);
         trade.setTerms(market, takerSide, OrderRecord.PRICE_TICKS.get(maker), Math.min(remainingLots, makerLots));
         if (trade.lots > 0 && simulateFill(party, Sides.getOpposite(takerSide), trade.computeMakerFee())) {
             if (!simulateFill(TAKER, takerSide, trade.computeTakerFee())) {
                 return OrderReason.MARGIN;
             }
-            remainingLots -= trade.lots;
+            remainingLots -= trade.lots; pendingNotionals[groupSlot] += QuoteGroups.isPresent(group) ? market.getNotional(trade.lots, trade.priceTicks) : 0;
             if (remainingLots > 0
                     && trade.lots < OrderRecord.getRemainingLots(maker)
                     && state.getRules().countsTrimmedMakersInDryRun()) {
@@ -207,7 +221,7 @@ final class MatchSimulator {
         partySlots[partyCount] = slot;
         positions[partyCount] = position;
         pendingLots[partyCount] = 0;
-        pendingEquities[partyCount] = 0;
+        pendingEquities[partyCount] = 0; Arrays.fill(pendingNotionals, partyCount * QuoteLimits.GROUP_COUNT, (partyCount + 1) * QuoteLimits.GROUP_COUNT, 0);
         return partyCount++;
     }
 }

@@ -58,7 +58,7 @@ public final class OrderCommands {
     // The conditions of the order that is being placed.
     private int triggerKind;
     private long triggerPriceTicks;
-    private long expireTimeMs;
+    private long expireTimeMs; private int ownerSessionId;
 
     public OrderCommands(
             ExchangeState state,
@@ -102,7 +102,7 @@ public final class OrderCommands {
         triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
         triggerPriceTicks = isConditional ? WireFields.TRIGGER_PRICE_TICKS.get(message) : 0;
         expireTimeMs = isConditional ? WireFields.EXPIRE_TIME_MS.get(message) : 0;
-        int attributes = OrderRecord.packAttributes(
+        ownerSessionId = SessionRecord.getOwnerId(session, triggerKind != 0); int attributes = OrderRecord.packAttributes(
                 WireFields.SIDE.get(message),
                 WireFields.TIME_IN_FORCE.get(message),
                 WireFields.FLAGS.get(message),
@@ -197,7 +197,7 @@ public final class OrderCommands {
                         : EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT);
     }
 
-    private static int getMaxOpenOrders(long account) {
+    static int getMaxOpenOrders(long account) {
         int storedLimit = AccountRecord.MAX_OPEN_ORDERS.get(account);
         return storedLimit == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : storedLimit;
     }
@@ -300,16 +300,19 @@ public final class OrderCommands {
         request.setTerms(OrderRecord.ACCOUNT_ID.get(order), attributes | modeAttributes, priceTicks, lots, oldLots);
         ResultCode code = entryChecks.checkEntry(request, position, market);
         if (code == ResultCode.OK) {
-            openOrders.removeFromBook(order, market);
-            knownOrders.table.prepareWrite(order);
-            OrderRecord.PRICE_TICKS.set(order, priceTicks);
-            OrderRecord.QUANTITY_LOTS.add(order, lots - oldLots);
+            removeAndSetTerms(order, market, priceTicks, lots);
             matcher.executeOrder(order, market, OrderReason.AMENDED, oldPriceTicks);
         }
         return code;
     }
 
-    private long findChangeableOrder(int accountId, long message) {
+    /** Takes a resting order out of the book without an event, and gives it a new price and remainder. */
+void removeAndSetTerms(long order, Market market, int priceTicks, int remainingLots) {
+openOrders.removeFromBook(order, market); knownOrders.table.prepareWrite(order); OrderRecord.PRICE_TICKS.set(order, priceTicks);
+OrderRecord.QUANTITY_LOTS.set(order, OrderRecord.FILLED_LOTS.get(order) + remainingLots);
+}
+
+private long findChangeableOrder(int accountId, long message) {
         long order = findKnownOrder(knownOrders, input, accountId, message);
         boolean isChangeable = order != NO_RECORD
                 && OrderRecord.isOpen(order)
@@ -385,7 +388,8 @@ public final class OrderCommands {
         return code;
     }
 
-    private long createOrder(long message, long position, Market market, long clientOrderId) {
+    /** Returns a new writable order, which {@code sessionId} owns unless that is 0. */
+long allocateOrder(OrderRequest request, long position, Market market, int sessionId) {
         accounts.activateAccount(accounts.getAccount(request.accountId));
         long order = knownOrders.table.allocateRecord();
         OrderRecord.ORDER_ID.set(order, GlobalRecord.LAST_ORDER_ID.add(global, 1));
@@ -395,7 +399,10 @@ public final class OrderCommands {
         OrderRecord.PRICE_TICKS.set(order, request.priceTicks);
         OrderRecord.QUANTITY_LOTS.set(order, request.lots);
         OrderRecord.POSITION.set(order, accounts.getPositionIndex(position));
-        OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global));
+        OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global)); state.ownedOrders.setSession(order, sessionId); return order; }
+
+private long createOrder(long message, long position, Market market, long clientOrderId) {
+long order = allocateOrder(request, position, market, ownerSessionId);
         if (clientOrderId != NO_RECORD) {
             ClientOrderIds.copyId(clientOrderId, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
             if ((request.attributes & OrderRecord.REDUCE_ONLY) != 0

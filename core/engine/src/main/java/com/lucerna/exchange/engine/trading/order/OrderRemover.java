@@ -52,7 +52,7 @@ public final class OrderRemover {
     }
 
     public void removeVoidedOrExpired(long order, Market market) {
-        removeOrder(order, market, openOrders.isVoided(order) ? openOrders.getVoidReason(order) : OrderReason.EXPIRED);
+        removeOrder(order, market, openOrders.getLapseReason(order));
     }
 
     /** Lowers a resting order's quantity by less than its remainder. */
@@ -78,34 +78,36 @@ public final class OrderRemover {
     }
 
     /** Voids the account's orders in one market, or in all for {@code marketId} 0, and returns their number. */
-    public long voidOrders(int accountId, int marketId, SideFilter sides, OrderReason reason) {
+    public long voidOrders(int accountId, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
         long account = state.accounts.getAccount(accountId);
         if (AccountRecord.OPEN_ORDER_COUNT.get(account) == 0) {
             return 0;
         }
         if (marketId != 0) {
-            return voidPositionOrders(state.accounts.getPosition(accountId, marketId), sides, reason);
+            return voidPositionOrders(state.accounts.getPosition(accountId, marketId), sides, reason, sparesStops);
         }
         long orderCount = 0;
         for (int i = 0, count = state.accounts.listPositions(account, positionIndexes); i < count; i++) {
-            orderCount += voidPositionOrders(state.accounts.getPositionAt(positionIndexes[i]), sides, reason);
+            orderCount += voidPositionOrders(state.accounts.getPositionAt(positionIndexes[i]), sides, reason, sparesStops);
         }
         return orderCount;
     }
 
     /** Returns the number of orders that it voided. */
     public int voidPositionOrders(long position, SideFilter sides, OrderReason reason) {
-        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(global);
-        return (sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, lastOrderId))
-                + (sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, lastOrderId));
+        return voidPositionOrders(position, sides, reason, /* sparesStops= */ false); }
+
+private int voidPositionOrders(long position, SideFilter sides, OrderReason reason, boolean sparesStops) {
+        return (sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, sparesStops))
+                + (sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, sparesStops));
     }
 
     public void voidAllOrders(int accountId, OrderReason reason) {
-        voidOrders(accountId, 0, SideFilter.BOTH, reason);
+        voidOrders(accountId, 0, SideFilter.BOTH, reason, /* sparesStops= */ false);
     }
 
     public boolean hasDueRemovals() {
-        return openOrders.hasVoidedOrders() || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
+        return openOrders.hasVoidedOrders() || state.ownedOrders.hasInvalidatedOrders() || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
     }
 
     /** Removes one slice of expired and voided orders. From rules version 4 the markets take turns, because reads of a book wait for it. */

@@ -1,5 +1,9 @@
 package com.lucerna.exchange.engine.trading.query;
 
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
+import com.lucerna.exchange.engine.state.QuoteGroups;
+import com.lucerna.exchange.protocol.QuoteLimits;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -45,7 +49,8 @@ final class OrderQueries {
     private final long[] rowOrders = new long[MAX_ROW_COUNT];
 
     private int rowCount;
-    private final OrdersReplyEncoder ordersReply = new OrdersReplyEncoder();
+    private final QuoteGroupReplyEncoder quoteGroupReply = new QuoteGroupReplyEncoder();
+private final OrdersReplyEncoder ordersReply = new OrdersReplyEncoder();
 
     OrderQueries(ExchangeState state, InputBuffer input, ReplyWriter reply) {
         this.state = state;
@@ -64,7 +69,17 @@ final class OrderQueries {
         return writeRows(accountId).putCursor(cursor, 0, 0);
     }
 
-    MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
+    MessageEncoderFlyweight describeQuoteGroup(int accountId, int groupId) {
+if (!state.accounts.hasAccount(accountId)) { return reply.writeError(ResultCode.UNKNOWN_ACCOUNT); }
+if (groupId >= QuoteLimits.GROUP_COUNT) { return reply.writeError(ResultCode.INVALID_PARAMETER); }
+long group = state.quoteGroups.getGroup(QuoteGroups.computeKey(accountId, groupId));
+return reply.beginReply(quoteGroupReply).windowMs(QuoteGroupRecord.WINDOW_MS.get(group)).freezeMs(QuoteGroupRecord.FREEZE_MS.get(group))
+.maxNotional(QuoteGroupRecord.MAX_NOTIONAL.get(group)).maxNetNotional(QuoteGroupRecord.MAX_NET_NOTIONAL.get(group))
+.notional(QuoteGroups.getNotional(group, state.getSteadyMs())).netNotional(QuoteGroups.getNetNotional(group, state.getSteadyMs()))
+.isFrozen(QuoteGroups.isFrozen(group, state.getSteadyMs()) ? Flag.YES : Flag.NO);
+}
+
+MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
         int cursorLength = query.cursorLength();
         cursor.setMemory(0, CURSOR_LENGTH, (byte) 0);
         query.getCursor(cursor, 0, CURSOR_LENGTH);
@@ -134,6 +149,10 @@ final class OrderQueries {
 
     private void collectRows(long position, int side, long cursorOrderId, int rowLimit) {
         long afterOrderId = Math.max(cursorOrderId, PositionRecord.getVoidOrderId(position, side));
+for (long stop = state.openOrders.findSparedStopAfter(position, side, cursorOrderId); stop != NO_RECORD && rowCount < rowLimit;
+stop = state.openOrders.findSparedStopAfter(position, side, OrderRecord.ORDER_ID.get(stop))) {
+if (!state.ownedOrders.isInvalidated(stop)) { rowOrders[rowCount++] = stop; }
+}
         long anchor = afterOrderId == 0 ? NO_RECORD : state.knownOrders.orderById.findRecord(afterOrderId);
         boolean isAnchorInList = anchor != NO_RECORD
                 && OrderRecord.isOpen(anchor)
@@ -145,8 +164,8 @@ final class OrderQueries {
         for (;
                 order != NO_RECORD && rowCount < rowLimit;
                 order = PositionRecord.ORDERS.findNext(orders.getAddress(), order)) {
-            rowOrders[rowCount++] = order;
-            OrderRecord.prefetchBothLines(order);
+            if (!state.ownedOrders.isInvalidated(order)) { rowOrders[rowCount++] = order;
+            OrderRecord.prefetchBothLines(order); }
         }
     }
 

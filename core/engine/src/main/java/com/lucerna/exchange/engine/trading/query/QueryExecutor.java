@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.query;
 
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
@@ -26,7 +27,8 @@ public final class QueryExecutor {
     private final BookQueries bookQueries;
     private final ReplyWriter reply = new ReplyWriter();
     private final OrdersQueryDecoder ordersQuery = new OrdersQueryDecoder();
-    private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
+    private final QuoteGroupQueryDecoder quoteGroupQuery = new QuoteGroupQueryDecoder();
+private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
     private final DepthQueryDecoder depthQuery = new DepthQueryDecoder();
     private final BookQueryDecoder bookQuery = new BookQueryDecoder();
 
@@ -66,7 +68,7 @@ public final class QueryExecutor {
             case OrdersQueryDecoder.TEMPLATE_ID ->
                 orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message));
             case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);
-            case MarketsQueryDecoder.TEMPLATE_ID ->
+            case QuoteGroupQueryDecoder.TEMPLATE_ID -> orderQueries.describeQuoteGroup(accountId, input.wrapDecoder(quoteGroupQuery, message).groupId()); case MarketsQueryDecoder.TEMPLATE_ID ->
                 summaries.describeMarkets(
                         input.wrapDecoder(marketsQuery, message).marketId());
             case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(input.wrapDecoder(depthQuery, message));
