@@ -19,7 +19,8 @@ from audit.faults.handoff_matrix import HandoffCase, HandoffMatrix
 from audit.faults.schedule import inject_faults
 from audit.history import History
 from audit.load.observer import Observer
-from audit.load.population import MARKET_IDS, TRADER_ACCOUNTS, WEB_ACCOUNTS, create_population
+from audit.load.population import MARKET_IDS, QUOTER_ACCOUNTS, TRADER_ACCOUNTS, WEB_ACCOUNTS, create_population
+from audit.load.quoter import Quoter
 from audit.load.trader import Trader
 from audit.load.wallets import WalletClient
 from audit.load.web import report_and_read_prices
@@ -88,6 +89,7 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
             first_order_id = await trading.place_marker_order(context) + 1
         rate = options.requests_per_second / len(TRADER_ACCOUNTS)
         traders = [Trader(context, account_id, rate) for account_id in TRADER_ACCOUNTS]
+        traders += [Quoter(context, account_id, rate) for account_id in QUOTER_ACCOUNTS]
         observed_markets = list(MARKET_IDS) * _OBSERVERS_PER_MARKET
         observers = [Observer(*pair) for pair in zip(traders[1:], observed_markets, strict=False)]
         background += [group.create_task(session.run_session()) for session in (*traders, *observers)]

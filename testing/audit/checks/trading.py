@@ -49,14 +49,14 @@ async def place_marker_order(context: Context) -> int:
 
 
 def check_order_ids(history: History, order_ids: range) -> None:
-    """P2, P10: order ids are consecutive, so each must belong to exactly one acknowledged order."""
+    """P2, P10: order ids are consecutive, so each must belong to exactly one acknowledged order or quote."""
     results = [result for _, result in _list_successes(history, Template.PLACE_ORDER)]
     counts = Counter(result.order_id for result in results)
     counts.update(order.order_id for order in history.web_orders)
     if lost := sorted(order_id for order_id, count in counts.items() if count > 1 or order_id not in order_ids):
         history.report_violation("P2", f"count={len(lost)} acknowledged orders were lost, from order_id={lost[0]}")
-    if extra := [order_id for order_id in order_ids if order_id not in counts]:
-        history.report_violation("P2", f"count={len(extra)} orders have no acknowledgment, from order_id={extra[0]}")
+    other_count = sum(order_id not in counts for order_id in order_ids)
+    history.check_equal("P2", "count of order ids that no result names", other_count, history.counters["placed_quotes"])
     for earlier, later in itertools.pairwise(sorted(results, key=lambda result: result.order_id)):
         if later.position < earlier.position:
             history.report_violation("P2", f"order ids and positions disagree: {earlier} and {later}")

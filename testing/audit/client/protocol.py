@@ -14,6 +14,8 @@ class Template(IntEnum):
     CANCEL_ORDER = 3
     AMEND_ORDER = 4
     WITHDRAW = 7
+    MASS_QUOTE = 12
+    MASS_CANCEL_SPARING_STOPS = 16
     RESULT = 40
     BOOK_EVENT = 50
     TRADE_EVENT = 51
@@ -133,9 +135,9 @@ class Exchange(NamedTuple):
     fee_cash: int
 
 
-def encode_message(template_id: int, block: bytes = b"", tail: bytes = b"") -> bytes:
+def encode_message(template_id: int, block: bytes = b"", tail: bytes = b"", version: int = 1) -> bytes:
     schema_id = 3 if template_id >= 130 else 1
-    return bytes((len(block), template_id, schema_id, 1)) + block + tail
+    return bytes((len(block), template_id, schema_id, version)) + block + tail
 
 
 def encode_frame(message: bytes) -> bytes:
@@ -186,6 +188,28 @@ def encode_cancel(order_id: int) -> bytes:
 
 def encode_amend(order_id: int, price_ticks: int, lots: int) -> bytes:
     return encode_message(4, struct.pack("<qqq", order_id, price_ticks, lots), b"\0")
+
+
+def encode_mass_quote(market_id: int, sides: Iterable[dict[int, int]]) -> bytes:
+    """sides has the lots by price of the bids and of the asks, best price first. The group is 0."""
+    tail = b"".join(
+        struct.pack("<HH", 8, len(levels)) + b"".join(struct.pack("<ii", *level) for level in levels.items())
+        for levels in sides
+    )
+    return encode_message(12, struct.pack("<HB", market_id, 0), tail, version=4)
+
+
+def encode_quote_protection(window_ms: int, max_notional: int) -> bytes:
+    return encode_message(13, struct.pack("<B4q", 0, window_ms, 0, max_notional, 0), version=4)
+
+
+RESET_QUOTE_PROTECTION = encode_message(14, bytes(1), version=4)
+SET_SESSION_SCOPE = encode_message(15, bytes((1, 1)), version=4)
+MASS_CANCEL_SPARING_STOPS = encode_message(16, bytes(3), version=4)
+
+
+def encode_sparing_switch(timeout_ms: int) -> bytes:
+    return encode_message(17, struct.pack("<Hq", 0, timeout_ms), version=4)
 
 
 def encode_withdraw(amount: int) -> bytes:

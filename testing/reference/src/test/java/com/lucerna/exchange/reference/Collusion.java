@@ -1,9 +1,8 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.reference.driver.QuoteMessages;
-import com.lucerna.exchange.engine.RulesVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -18,6 +17,7 @@ import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.QuoteMessages;
 import com.lucerna.exchange.reference.driver.TestGenesis;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,14 +30,15 @@ import java.util.stream.Stream;
 /** Accounts that trade only with each other, in two markets with random accepted parameters, in search of a profit. */
 final class Collusion implements AutoCloseable {
     /** From this seed on, resting orders are often protected quotes, and mass cancels spare stops. */
-static final long MAKER_SEED_OFFSET = 1_000_000;
+    static final long MAKER_SEED_OFFSET = 1_000_000;
 
-private static final int DEPOSITOR_ID = 2;
+    private static final int DEPOSITOR_ID = 2;
     private static final long DEPOSIT = 1_000_000_000;
     private static final int FUND_KEY_ID = 1_000_000;
     private static final List<Integer> MARKET_IDS = List.of(1, 2);
 
-    private final boolean actsDuringGrace; private final boolean usesQuotes;
+    private final boolean actsDuringGrace;
+    private final boolean usesQuotes;
     private final Draws draws;
     private final ExchangeDriver driver;
     private final HaircutAuditor haircutAuditor;
@@ -49,7 +50,8 @@ private static final int DEPOSITOR_ID = 2;
 
     /** A long step of time is an outage. Unless {@code actsDuringGrace}, the search waits until sampling resumes. */
     Collusion(long seed, int rulesVersion, boolean actsDuringGrace) {
-        this.actsDuringGrace = actsDuringGrace; usesQuotes = seed >= MAKER_SEED_OFFSET && rulesVersion >= RulesVersion.V5;
+        this.actsDuringGrace = actsDuringGrace;
+        usesQuotes = seed >= MAKER_SEED_OFFSET && rulesVersion >= RulesVersion.V5;
         draws = new Draws(seed);
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
         executor.setRulesVersion(rulesVersion);
@@ -93,7 +95,12 @@ private static final int DEPOSITOR_ID = 2;
                         draws.drawChance(0.7)
                                 ? MarketMode.OPEN
                                 : draws.pickOne(MarketMode.CANCEL_ONLY, MarketMode.HALTED)));
-            default -> driver.sendCommand(accountId, usesQuotes ? QuoteMessages.encodeSparingCancel(0, SideFilter.BOTH) : Commands.encodeMassCancel(0, SideFilter.BOTH));
+            default ->
+                driver.sendCommand(
+                        accountId,
+                        usesQuotes
+                                ? QuoteMessages.encodeSparingCancel(0, SideFilter.BOTH)
+                                : Commands.encodeMassCancel(0, SideFilter.BOTH));
         }
         if (movesIndex && draws.drawChance(0.2)) {
             moveIndex(marketId, draws.pickOne(0.5, 0.9, 0.99, 0.999, 1.001, 1.01, 1.1, 2.0));
@@ -346,9 +353,14 @@ private static final int DEPOSITOR_ID = 2;
     /** Trades until a margin check stops either account, and leaves the maker's other orders for a liquidation. */
     private void tradeMostLots(int marketId, int takerId, int makerId, Side side, double lossFraction) {
         long priceTicks = offsetPrice(driver.queryMarket(marketId).markPriceTicks(), side, lossFraction);
-        if (usesQuotes && draws.drawChance(0.7)) { quoteMostLots(marketId, makerId, side, (int) priceTicks); } else { for (long lots = 1 << 24; lots > 0; lots /= 2) {
-            placeOrder(makerId, marketId, side == Side.BUY ? Side.SELL : Side.BUY, lots, priceTicks, TimeInForce.GTC);
-        } }
+        if (usesQuotes && draws.drawChance(0.7)) {
+            quoteMostLots(marketId, makerId, side, (int) priceTicks);
+        } else {
+            for (long lots = 1 << 24; lots > 0; lots /= 2) {
+                placeOrder(
+                        makerId, marketId, side == Side.BUY ? Side.SELL : Side.BUY, lots, priceTicks, TimeInForce.GTC);
+            }
+        }
         for (long lots = 1 << 24; lots > 0; lots /= 2) {
             placeOrder(takerId, marketId, side, lots, priceTicks, TimeInForce.IOC);
         }
@@ -356,18 +368,21 @@ private static final int DEPOSITOR_ID = 2;
     }
 
     /** Doubles a ladder, so that the largest one that passes the checks stays. */
-private void quoteMostLots(int marketId, int makerId, Side takerSide, int priceTicks) {
-int groupId = draws.drawInt(0, 2);
-List<EncodedMessage> commands = new ArrayList<>(List.of(QuoteMessages.encodeReset(groupId), QuoteMessages.encodeProtection(groupId, 1_000, 0, DEPOSIT * draws.pickOne(1, 20, 10_000), 0)));
-int stepTicks = takerSide == Side.BUY ? 1 : -1;
-for (int lots = 1; lots <= 1 << 24; lots *= 2) {
-int[] levels = {priceTicks, lots, priceTicks + stepTicks, lots, priceTicks + 2 * stepTicks, lots};
-commands.add(QuoteMessages.encodeMassQuote(marketId, groupId, stepTicks < 0 ? levels : new int[0], stepTicks > 0 ? levels : new int[0]));
-}
-pendingFrames.add(driver.encodeNextRequests(makerId, commands));
-}
+    private void quoteMostLots(int marketId, int makerId, Side takerSide, int priceTicks) {
+        int groupId = draws.drawInt(0, 2);
+        List<EncodedMessage> commands = new ArrayList<>(List.of(
+                QuoteMessages.encodeReset(groupId),
+                QuoteMessages.encodeProtection(groupId, 1_000, 0, DEPOSIT * draws.pickOne(1, 20, 10_000), 0)));
+        int stepTicks = takerSide == Side.BUY ? 1 : -1;
+        for (int lots = 1; lots <= 1 << 24; lots *= 2) {
+            int[] levels = {priceTicks, lots, priceTicks + stepTicks, lots, priceTicks + 2 * stepTicks, lots};
+            commands.add(QuoteMessages.encodeMassQuote(
+                    marketId, groupId, stepTicks < 0 ? levels : new int[0], stepTicks > 0 ? levels : new int[0]));
+        }
+        pendingFrames.add(driver.encodeNextRequests(makerId, commands));
+    }
 
-/** Quotes both sides away from the index, and lets the basis and the funding follow. */
+    /** Quotes both sides away from the index, and lets the basis and the funding follow. */
     private void skewBook(int marketId, int accountId) {
         long priceTicks = offsetPrice(
                 driver.queryMarket(marketId).indexPriceTicks(),

@@ -159,6 +159,9 @@ final class CollusionTest {
     }
 
     private static LongStream streamSeeds() {
-        return LongStream.concat(LongStream.rangeClosed(1, SEED_COUNT), LongStream.range(0, SEED_COUNT / 4).map(seed -> seed + Collusion.MAKER_SEED_OFFSET)).parallel();
+        return LongStream.concat(
+                        LongStream.rangeClosed(1, SEED_COUNT),
+                        LongStream.range(0, SEED_COUNT / 4).map(seed -> seed + Collusion.MAKER_SEED_OFFSET))
+                .parallel();
     }
 }

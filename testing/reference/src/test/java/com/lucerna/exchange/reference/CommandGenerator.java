@@ -1,17 +1,17 @@
 package com.lucerna.exchange.reference;
 
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
-import com.lucerna.exchange.reference.driver.QuoteMessages;
-import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.QuoteMessages;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -278,41 +278,59 @@ final class CommandGenerator {
     }
 
     /** Returns a mass quote, a command of its protection, or one that selects a cancel scope. */
-EncodedMessage drawMakerCommand() {
-int groupId = draws.distortInt(draws.pickOne(0, 0, 0, 15)) & 0xFF;
-return switch (draws.drawInt(0, 19)) {
-case 0, 1, 2 -> QuoteMessages.encodeProtection(groupId, draws.distortValue(draws.pickOne(1, 500, 60_000)), draws.distortValue(draws.pickOne(0, 1, 500, 5000)),
-draws.distortValue(typicalNotional * draws.pickOne(0, 1, 4) / 2), draws.distortValue(typicalNotional * draws.pickOne(0, 1, 3) / 3));
-case 3 -> draws.drawChance(0.8) ? QuoteMessages.encodeReset(groupId) : QuoteMessages.encodeProtection(groupId, 0, 0, 0, 0);
-case 4, 5 -> QuoteMessages.encodeDisconnectScope(draws.pickOne(DisconnectScope.ACCOUNT, DisconnectScope.SESSION), draws.drawChance(0.5));
-case 6 -> QuoteMessages.encodeSparingCancel(drawMarketId(0.4), draws.pickOne(SideFilter.BOTH, SideFilter.BUY, SideFilter.SELL));
-case 7 -> QuoteMessages.encodeSparingSwitch(drawMarketId(0.4), draws.distortValue(draws.pickOne(0, 1, 500, 5000)));
-default -> {
-SimulatedMarket market = draws.pickElement(markets);
-long centerTicks = draws.drawChance(0.6) ? market.priceTicks : drawPrice(market, Side.BUY);
-yield QuoteMessages.encodeMassQuote(draws.distortInt(market.id) & 0xFFFF, groupId, drawLevels(market, centerTicks, -1), drawLevels(market, centerTicks, 1));
-}
-};
-}
+    EncodedMessage drawMakerCommand() {
+        int groupId = draws.distortInt(draws.pickOne(0, 0, 0, 15)) & 0xFF;
+        return switch (draws.drawInt(0, 19)) {
+            case 0, 1, 2 ->
+                QuoteMessages.encodeProtection(
+                        groupId,
+                        draws.distortValue(draws.pickOne(1, 500, 60_000)),
+                        draws.distortValue(draws.pickOne(0, 1, 500, 5000)),
+                        draws.distortValue(typicalNotional * draws.pickOne(0, 1, 4) / 2),
+                        draws.distortValue(typicalNotional * draws.pickOne(0, 1, 3) / 3));
+            case 3 ->
+                draws.drawChance(0.8)
+                        ? QuoteMessages.encodeReset(groupId)
+                        : QuoteMessages.encodeProtection(groupId, 0, 0, 0, 0);
+            case 4, 5 ->
+                QuoteMessages.encodeDisconnectScope(
+                        draws.pickOne(DisconnectScope.ACCOUNT, DisconnectScope.SESSION), draws.drawChance(0.5));
+            case 6 ->
+                QuoteMessages.encodeSparingCancel(
+                        drawMarketId(0.4), draws.pickOne(SideFilter.BOTH, SideFilter.BUY, SideFilter.SELL));
+            case 7 ->
+                QuoteMessages.encodeSparingSwitch(
+                        drawMarketId(0.4), draws.distortValue(draws.pickOne(0, 1, 500, 5000)));
+            default -> {
+                SimulatedMarket market = draws.pickElement(markets);
+                long centerTicks = draws.drawChance(0.6) ? market.priceTicks : drawPrice(market, Side.BUY);
+                yield QuoteMessages.encodeMassQuote(
+                        draws.distortInt(market.id) & 0xFFFF,
+                        groupId,
+                        drawLevels(market, centerTicks, -1),
+                        drawLevels(market, centerTicks, 1));
+            }
+        };
+    }
 
-private int[] drawLevels(SimulatedMarket market, long centerTicks, int direction) {
-int levelCount = draws.drawChance(0.05) ? draws.pickOne(20, 64, 64, 65) : draws.pickOne(0, 1, 3, 6);
-long stepTicks = Math.max(1, Math.round(market.priceTicks * spread / 4));
-int[] levels = new int[2 * levelCount];
-long priceTicks = centerTicks;
-for (int index = 0; index < levels.length; index += 2) {
-priceTicks += direction * stepTicks * draws.pickOne(1, 1, 1, 2);
-levels[index] = (int) priceTicks;
-levels[index + 1] = (int) (Math.max(1, market.typicalLots / levelCount / 2) * draws.pickOne(1, 1, 2, 3));
-}
-if (levelCount > 0) {
-int index = draws.drawInt(0, levels.length - 1);
-levels[index] = draws.distortInt(levels[index]);
-}
-return levels;
-}
+    private int[] drawLevels(SimulatedMarket market, long centerTicks, int direction) {
+        int levelCount = draws.drawChance(0.05) ? draws.pickOne(20, 64, 64, 65) : draws.pickOne(0, 1, 3, 6);
+        long stepTicks = Math.max(1, Math.round(market.priceTicks * spread / 4));
+        int[] levels = new int[2 * levelCount];
+        long priceTicks = centerTicks;
+        for (int index = 0; index < levels.length; index += 2) {
+            priceTicks += direction * stepTicks * draws.pickOne(1, 1, 1, 2);
+            levels[index] = (int) priceTicks;
+            levels[index + 1] = (int) (Math.max(1, market.typicalLots / levelCount / 2) * draws.pickOne(1, 1, 2, 3));
+        }
+        if (levelCount > 0) {
+            int index = draws.drawInt(0, levels.length - 1);
+            levels[index] = draws.distortInt(levels[index]);
+        }
+        return levels;
+    }
 
-String drawClientOrderId() {
+    String drawClientOrderId() {
         if (draws.drawChance(0.02)) {
             return draws.pickOne("a b", "\u007F", "!~", "x".repeat(36), "x".repeat(37), "c1\0", "y".repeat(200));
         }

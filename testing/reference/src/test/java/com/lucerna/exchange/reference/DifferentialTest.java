@@ -38,14 +38,16 @@ final class DifferentialTest {
     @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3, RulesVersion.V4, RulesVersion.CURRENT})
     void productionMatchesReferenceAndRestoredTwin(int rulesVersion) {
         List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-                .flatMap(seed -> LongStream.of(seed, seed + RandomHistory.EXTENDED_SEED_OFFSET, seed + RandomHistory.MAKER_SEED_OFFSET)).filter(seed -> seed < RandomHistory.MAKER_SEED_OFFSET || rulesVersion >= RulesVersion.V5 || seed % 20 == 0)
+                .flatMap(seed -> LongStream.of(
+                        seed, seed + RandomHistory.EXTENDED_SEED_OFFSET, seed + RandomHistory.MAKER_SEED_OFFSET))
+                .filter(seed ->
+                        seed < RandomHistory.MAKER_SEED_OFFSET || rulesVersion >= RulesVersion.V5 || seed % 20 == 0)
                 .parallel()
                 .mapToObj(seed -> findFailure(seed, rulesVersion))
                 .flatMap(Optional::stream)
                 .toList();
         if (!failures.isEmpty()) {
-            var summary =
-                    new AssertionError("failedSeedCount=" + failures.size() );
+            var summary = new AssertionError("failedSeedCount=" + failures.size());
             failures.stream().limit(REPORTED_FAILURE_COUNT).forEach(summary::addSuppressed);
             throw summary;
         }
@@ -56,11 +58,15 @@ final class DifferentialTest {
     @ValueSource(ints = {RulesVersion.V3, RulesVersion.CURRENT})
     void historiesReachEveryOutcome(int rulesVersion) {
         Set<Object> coverage = ConcurrentHashMap.newKeySet();
-        LongStream.concat(LongStream.rangeClosed(1, 60), LongStream.rangeClosed(1, 5).map(seed -> seed + RandomHistory.MAKER_SEED_OFFSET)).parallel().forEach(seed -> {
-            var reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
-            reference.setRulesVersion(rulesVersion);
-            new RandomHistory(seed, reference, coverage).runBatches(BATCH_COUNT, rulesVersion);
-        });
+        LongStream.concat(
+                        LongStream.rangeClosed(1, 60),
+                        LongStream.rangeClosed(1, 5).map(seed -> seed + RandomHistory.MAKER_SEED_OFFSET))
+                .parallel()
+                .forEach(seed -> {
+                    var reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+                    reference.setRulesVersion(rulesVersion);
+                    new RandomHistory(seed, reference, coverage).runBatches(BATCH_COUNT, rulesVersion);
+                });
 
         List<Object> expected = Stream.<Enum<?>[]>of(
                         ResultCode.values(),
@@ -78,7 +84,11 @@ final class DifferentialTest {
         expected.removeAll(List.of(OrderReason.PRICE_BAND, OrderReason.POST_ONLY_WOULD_CROSS));
         expected.removeAll(
                 rulesVersion < RulesVersion.V5
-                        ? List.of(ResultCode.POSITION_LIMIT_EXCEEDED, ResultCode.QUOTES_FROZEN, OrderReason.QUOTE_PROTECTION, OrderReason.LIMIT_EXCEEDED)
+                        ? List.of(
+                                ResultCode.POSITION_LIMIT_EXCEEDED,
+                                ResultCode.QUOTES_FROZEN,
+                                OrderReason.QUOTE_PROTECTION,
+                                OrderReason.LIMIT_EXCEEDED)
                         : List.of(OrderReason.TRIGGER_REJECTED));
         assertThat(coverage).containsAll(expected);
     }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.reference.driver.QuoteMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
@@ -29,6 +28,7 @@ import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.Output;
 import com.lucerna.exchange.reference.driver.Queries;
+import com.lucerna.exchange.reference.driver.QuoteMessages;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -49,9 +49,9 @@ final class RandomHistory {
     static final long EXTENDED_SEED_OFFSET = 1_000_000_000;
 
     /** Seeds from this value on also draw the commands of market makers. */
-static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
+    static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
 
-/** The generator's view of one (key, slot). */
+    /** The generator's view of one (key, slot). */
     private static final class Client {
         final int keyId;
         final int accountId;
@@ -86,7 +86,8 @@ static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
     private final double bulkProbability;
     private final double versionChangeProbability;
     private final boolean isCalm;
-    private final boolean hasExtendedInputs; private final boolean hasMakers;
+    private final boolean hasExtendedInputs;
+    private final boolean hasMakers;
     private List<EncodedMessage> clockInputs = List.of();
     private int rulesVersion;
     private long position;
@@ -105,7 +106,8 @@ static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
         this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
         this.executor = executor;
         this.coverage = coverage;
-        this.hasMakers = seed >= MAKER_SEED_OFFSET; this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
+        this.hasMakers = seed >= MAKER_SEED_OFFSET;
+        this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
         this.bulkProbability = draws.pickOne(0.0, 0.0, 0.0, 0.015);
     }
 
@@ -130,7 +132,11 @@ static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
                 inputs.add(draws.corruptMessage(input));
             }
             executeBatch(draws.corruptBytes(EncodedMessage.joinList(inputs)));
-            runRandomQuery(); if (hasMakers) { traders.forEach(trader -> executor.answerQuery(trader.accountId, Queries.encodeOrders(0, 20, new byte[0]))); }
+            runRandomQuery();
+            if (hasMakers) {
+                traders.forEach(
+                        trader -> executor.answerQuery(trader.accountId, Queries.encodeOrders(0, 20, new byte[0])));
+            }
             if (draws.drawChance(versionChangeProbability)) {
                 int drawnVersion = draws.pickElement(rulesVersions);
                 rulesVersion = Math.max(drawnVersion, executor.getMinRulesVersion());
@@ -260,9 +266,9 @@ static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
         if (!client.isConnected && draws.drawChance(0.5)) {
             return encodeLogin(client);
         } else if (hasMakers && choice >= 55 && choice < 60) {
-// This disconnect often names the connection before the present one.
-return Inputs.encodeTimedDisconnect(client.sessionId, client.connectionId - draws.drawInt(0, 1), 0);
-} else if (choice < 24) {
+            // This disconnect often names the connection before the present one.
+            return Inputs.encodeTimedDisconnect(client.sessionId, client.connectionId - draws.drawInt(0, 1), 0);
+        } else if (choice < 24) {
             generator.movePrices();
             return encodeRequests(client, List.of(generator.drawPriceReport()));
         } else if (choice < 32) {
@@ -356,9 +362,11 @@ return Inputs.encodeTimedDisconnect(client.sessionId, client.connectionId - draw
                                         : draws.pickOne(0L, timeMs + 3000)));
     }
 
-    private EncodedMessage drawTradingCommand(Client client) { if (hasMakers && draws.drawChance(0.35)) {
-executor.answerQuery(client.accountId, QuoteMessages.encodeGroupQuery(draws.pickOne(0, 0, 15, 16)));
-return generator.drawMakerCommand(); }
+    private EncodedMessage drawTradingCommand(Client client) {
+        if (hasMakers && draws.drawChance(0.35)) {
+            executor.answerQuery(client.accountId, QuoteMessages.encodeGroupQuery(draws.pickOne(0, 0, 15, 16)));
+            return generator.drawMakerCommand();
+        }
         int choice = draws.drawInt(0, 99);
         Optional<OrderEventDecoder> target =
                 drawOrderEvent(draws.drawChance(0.95) ? client.accountId : drawAccountId());

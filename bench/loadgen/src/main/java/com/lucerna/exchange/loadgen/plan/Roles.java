@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /**
  * Numbers the accounts of a workload and draws their roles. Client indexes are, in order: makers, traders, offline
- * accounts (leveraged ones first), the holder of the single long position, the sweeper, the prober and
+ * accounts (leveraged ones first), the holder of the single long position, the sweeper, the prober, the quoters and
  * the web traders. Immutable.
  */
 public final class Roles {
@@ -88,8 +88,13 @@ public final class Roles {
         return sweeperIndex + 1;
     }
 
+    /** Lists the accounts of the table {@code quoting}, which the first worker runs. */
+    public IntStream listQuoterIndexes() {
+        return IntStream.range(getProberIndex() + 1, getFirstWebTraderIndex());
+    }
+
     public int getFirstWebTraderIndex() {
-        return sweeperIndex + 2;
+        return getProberIndex() + 1 + workload.quoting().quoterCount();
     }
 
     /** Returns an even number: half of them use REST, and half WebSocket. */

@@ -155,6 +155,14 @@ public final class RunPlan {
         double positionNotional = positions.listPositions(clientIndex).stream()
                 .mapToDouble(position -> markets.get(position.marketIndex()).computeStartNotional(position.lots()))
                 .sum();
+        if (clientIndex > roles.getProberIndex() && clientIndex < roles.getFirstWebTraderIndex()) {
+            Workload.Quoting quoting = workload.quoting();
+            positionNotional = markets.stream()
+                    .limit(quoting.marketCount())
+                    .mapToDouble(market -> market.computeStartNotional(
+                            AMPLE_BASE_ORDER_COUNT * quoting.levelLots() * quoting.levelCount()))
+                    .sum();
+        }
         return (long) (collateralShare
                 * (orderCount * meanOrderSize * MarketPlan.CASH_UNITS_PER_QUOTE + 4 * positionNotional));
     }

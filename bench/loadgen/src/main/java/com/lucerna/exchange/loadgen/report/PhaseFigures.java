@@ -84,6 +84,12 @@ final class PhaseFigures {
             figures.put("websocket_p999_ms", getPercentileMs(Timing.WEB_SOCKET, 99.9));
             figures.put("web_send_lag_p99_ms", getPercentileMs(Timing.WEB_SEND_LAG, 99));
         }
+        if (results.workload.quoting().quoterCount() > 0) {
+            figures.put("requotes_per_s", getCount(Count.REQUOTES) / durationSeconds);
+            figures.put("requotes_failed_share", getShare(Count.REQUOTES_FAILED, Count.REQUOTES));
+            figures.put("quote_changes_per_s", getCount(Count.QUOTE_CHANGES) / durationSeconds);
+            figures.put("requote_p99_ms", getPercentileMs(Timing.REQUOTE, 99));
+        }
         figures.put("full_feed_events_per_s", getCount(Count.FULL_FEED_EVENTS) / durationSeconds);
         figures.put("full_feed_p99_ms", getPercentileMs(Timing.FULL_FEED, 99));
         figures.put("full_feed_gap_count", getCount(Count.FEED_GAPS));

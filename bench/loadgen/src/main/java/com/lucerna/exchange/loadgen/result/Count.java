@@ -17,5 +17,11 @@ public enum Count {
     /** Gaps in a full feed that the gateway marked. */
     FEED_GAPS,
     CONFLATED_UPDATES,
-    WEB_ACKNOWLEDGED
+    WEB_ACKNOWLEDGED,
+    /** Replacements of one market's ladder. */
+    REQUOTES,
+    /** Those with a refused or rejected command. */
+    REQUOTES_FAILED,
+    /** Levels that accepted requotes placed or moved. */
+    QUOTE_CHANGES
 }

@@ -12,5 +12,6 @@ public enum Timing {
     READ,
     REST,
     WEB_SOCKET,
-    WEB_SEND_LAG
+    WEB_SEND_LAG,
+    REQUOTE
 }

@@ -17,6 +17,7 @@ final class RequestBatch {
 
     private final OrderRequest order = new OrderRequest();
     private final RunPlan plan;
+    private long orderCount;
 
     RequestBatch(ClientThread thread) {
         plan = thread.getContext().plan();
@@ -43,6 +44,7 @@ final class RequestBatch {
                         OrderTerms.isBuy(terms) ? Side.BUY : Side.SELL,
                         OrderTerms.getPriceTicks(terms),
                         OrderTerms.getQuantityLots(terms))
+                .setClientOrderId(plan.getWorkload().clients().hasClientOrderIds() ? "order-" + ++orderCount : "")
                 .setTimeInForce(isAggressive ? TimeInForce.IOC : TimeInForce.GTC)
                 .setPostOnly(!isAggressive && kind != OrderKind.GTC)
                 .setReduceOnly(kind == OrderKind.REDUCE_ONLY));

@@ -31,7 +31,7 @@ public final class LostWorkerAudit {
         List<Integer> clientIndexes = IntStream.concat(
                         IntStream.of(context.plan().listWorkerClients(workerIndex)),
                         workerIndex == 0
-                                ? IntStream.of(roles.getSweeperIndex(), roles.getProberIndex())
+                                ? IntStream.range(roles.getSweeperIndex(), roles.getFirstWebTraderIndex())
                                 : IntStream.empty())
                 .boxed()
                 .toList();

@@ -9,6 +9,7 @@ import com.lucerna.exchange.loadgen.trading.Trader;
 import com.lucerna.exchange.loadgen.workload.Distribution;
 import com.lucerna.exchange.loadgen.workload.Flow;
 import com.lucerna.exchange.loadgen.workload.Workload;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -30,8 +31,11 @@ final class TraderSubscriptions {
                 plan.getMarkets().size(), plan.getWorkload().defaultFlow().marketZipf());
     }
 
-    /** Starts the conflated feed on the trader's own session, if its role has one. */
+    /** Starts the feeds that the trader's role has on its own session. */
     void subscribeTrader(Trader trader) {
+        if (plan.getWorkload().clients().hasPrivateStreams() && plan.getRoles().isMaker(trader.getClientIndex())) {
+            trader.getSession().getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+        }
         if (plan.getRoles().isConflatedSubscriber(trader.getClientIndex())) {
             subscribeMarkets(
                     trader.getClientIndex(),

@@ -40,6 +40,7 @@ public final class Worker {
     private final Observers observers;
     private final FeedHandlers feedHandlers;
     private final WebLoad webLoad;
+    private final List<Quoter> quoters = new ArrayList<>();
     private volatile Stage stage = Stage.WAITING_FOR_SETUP;
 
     /** Starts the threads, which connect nothing yet. */
@@ -57,6 +58,10 @@ public final class Worker {
             threads.add(new ClientThread("load-" + threadIndex, context, isCpuPlacementEnabled));
             groups.add(new LoadGroup(
                     threads.getLast(), services, plan.selectClients(clientIndexes, threadIndex, threadCount)));
+        }
+        if (workerIndex == 0 && plan.getWorkload().quoting().quoterCount() > 0) {
+            threads.add(new ClientThread("quoters", context, /* isCpuPlacementEnabled= */ false));
+            plan.getRoles().listQuoterIndexes().forEach(index -> quoters.add(new Quoter(threads.getLast(), index)));
         }
         threads.add(feedThread);
         threads.add(new ClientThread("observers", context, /* isCpuPlacementEnabled= */ false));
@@ -107,6 +112,7 @@ public final class Worker {
         runOnGroups(LoadGroup::openPositions);
         stage = Stage.PRELOADING;
         runOnGroups(LoadGroup::preloadBook);
+        waitFor(runOnQuoters(Quoter::prepareSession), STALL_TIMEOUT_SECONDS);
         // The preload's garbage would otherwise be collected during the run.
         System.gc();
     }
@@ -118,6 +124,7 @@ public final class Worker {
                 feedHandlers.startHandlers(context.plan().listWorkerClients(workerIndex));
         runOnGroups(LoadGroup::startLoad);
         CompletableFuture<Boolean> webLoadEnded = webLoad.startLoad();
+        CompletableFuture<Boolean> quotingEnded = runOnQuoters(Quoter::runRequotes);
         transfers.startClaiming();
         waitFor(Futures.joinAll(Stream.of(observersStarted, feedsStarted)), STALL_TIMEOUT_SECONDS);
         stage = Stage.RUNNING;
@@ -125,6 +132,7 @@ public final class Worker {
         stage = Stage.DRAINING;
         runOnGroups(group -> group.drainRequests(DRAIN_TIMEOUT_SECONDS));
         waitFor(webLoadEnded, Double.POSITIVE_INFINITY);
+        waitFor(quotingEnded, STALL_TIMEOUT_SECONDS);
     }
 
     private void auditState() {
@@ -137,6 +145,9 @@ public final class Worker {
                     STALL_TIMEOUT_SECONDS);
             waitFor(feedHandlers.endStreams(), STALL_TIMEOUT_SECONDS);
             runOnGroups(LoadGroup::auditAccounts);
+            waitFor(
+                    runOnQuoters(quoter -> quoter.auditAccount(new AccountAudit(context, transfers.getChecker()))),
+                    STALL_TIMEOUT_SECONDS);
             runOnGroups(LoadGroup::logOutTraders);
             waitFor(observerThread.submitTask(observers::recordFinalState), STALL_TIMEOUT_SECONDS);
         } catch (StallException e) {
@@ -150,6 +161,10 @@ public final class Worker {
                 Futures.joinAll(IntStream.range(0, groups.size())
                         .mapToObj(index -> threads.get(index).submitTask(() -> task.apply(groups.get(index))))),
                 STALL_TIMEOUT_SECONDS);
+    }
+
+    private CompletableFuture<Boolean> runOnQuoters(Function<Quoter, CompletableFuture<Boolean>> task) {
+        return Futures.joinAll(quoters.stream().map(quoter -> quoter.thread.submitTask(() -> task.apply(quoter))));
     }
 
     private void waitUntil(double runSeconds) {

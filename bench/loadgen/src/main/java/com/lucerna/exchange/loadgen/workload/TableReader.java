@@ -86,6 +86,13 @@ final class TableReader {
         return convertToString(key, readNode(key));
     }
 
+    boolean readOptionalFlag(String key, boolean defaultValue) {
+        if (hasKey(key) && !readNode(key).isBoolean()) {
+            throw createError(key, "must be true or false");
+        }
+        return hasKey(key) ? readNode(key).booleanValue() : defaultValue;
+    }
+
     List<String> readOptionalStrings(String key) {
         return hasKey(key)
                 ? readArray(key)

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.workload;
 
+import com.lucerna.exchange.client.QuoteProtection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -22,6 +23,8 @@ public record Workload(
         Book book,
         Positions positions,
         Feed feed,
+        Clients clients,
+        Quoting quoting,
         Oracle oracle,
         Flow defaultFlow,
         List<Phase> phases,
@@ -140,6 +143,23 @@ public record Workload(
             int conflatedSubscriberCount,
             int conflatedMarketsEach,
             int conflatedIntervalMs) {}
+
+    /** The table {@code clients}. */
+    public record Clients(boolean hasClientOrderIds, boolean hasPrivateStreams) {}
+
+    /** The table {@code quoting}. Level counts are for one side. */
+    public record Quoting(
+            int quoterCount,
+            int marketCount,
+            int levelCount,
+            int changedLevelCount,
+            double requotesPerSecond,
+            double distanceBps,
+            long levelLots,
+            boolean usesMassQuotes,
+            QuoteProtection protection) {
+        static final Quoting NONE = new Quoting(0, 0, 0, 0, 0, 0, 0, true, QuoteProtection.NONE);
+    }
 
     /** The table {@code oracle}, without the paths. */
     public record Oracle(double intervalMs, double noiseBps) {}

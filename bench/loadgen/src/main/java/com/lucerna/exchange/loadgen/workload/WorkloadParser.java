@@ -1,5 +1,7 @@
 package com.lucerna.exchange.loadgen.workload;
 
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.client.QuoteProtection;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.workload.Workload.Book;
 import com.lucerna.exchange.loadgen.workload.Workload.Cluster;
@@ -13,6 +15,8 @@ import com.lucerna.exchange.loadgen.workload.Workload.Population;
 import com.lucerna.exchange.loadgen.workload.Workload.Positions;
 import com.lucerna.exchange.loadgen.workload.Workload.SingleLong;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.QuoteLimits;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -98,6 +102,8 @@ final class WorkloadParser {
                 book,
                 positions,
                 parseFeed(root.findTable("feed"), population),
+                parseClients(root.findTable("clients")),
+                parseQuoting(root.findTable("quoting")),
                 oracle == null
                         ? new Oracle(1_000, 0)
                         : new Oracle(
@@ -277,6 +283,41 @@ final class WorkloadParser {
             throw table.createError("conflated_subscribers", "exceeds population.traders=" + population.traderCount());
         }
         return feed;
+    }
+
+    private static Workload.Clients parseClients(@Nullable TableReader table) {
+        return new Workload.Clients(
+                table != null && table.readOptionalFlag("client_order_ids", false),
+                table != null && table.readOptionalFlag("private_streams", false));
+    }
+
+    private Workload.Quoting parseQuoting(@Nullable TableReader table) {
+        if (table == null) {
+            return Workload.Quoting.NONE;
+        }
+        int levelCount = table.readInt("levels", 1, QuoteLimits.MAX_LEVELS);
+        boolean usesMassQuotes = table.readOptionalFlag("mass_quotes", true);
+        TableReader protection = table.findTable("protection");
+        if (protection != null && !usesMassQuotes) {
+            throw table.createError("protection", "needs mass_quotes");
+        }
+        return new Workload.Quoting(
+                table.readCount("quoters"),
+                table.readInt("markets", 1, marketCount),
+                levelCount,
+                table.readInt("changed_levels", 1, levelCount),
+                table.readNumber("requotes_per_s", 0.01, 10_000),
+                table.readNumber("distance_bps", 0, 5_000),
+                table.readInt("lots", 1, 1_000_000),
+                usesMassQuotes,
+                protection == null
+                        ? QuoteProtection.NONE
+                        : new QuoteProtection(
+                                protection.readInt("window_ms", 1, 86_400_000),
+                                protection.readInt("freeze_ms", 1, 86_400_000),
+                                Decimals.toCashUnits(
+                                        BigDecimal.valueOf(protection.readInt("max_notional", 1, Integer.MAX_VALUE))),
+                                0));
     }
 
     private List<Phase> parsePhases(TableReader flowTable, Book book, Population population) {

@@ -95,23 +95,28 @@ public final class SortedIndex {
     }
 
     /** Stores the values of the keys with {@code major} and a minor part strictly between the two, in key order, and returns their count. */
-public int listValues(long major, long lowMinor, long highMinor, long[] values) { return appendValues(root, major, lowMinor, highMinor, values, 0); }
+    public int listValues(long major, long lowMinor, long highMinor, long[] values) {
+        return appendValues(root, major, lowMinor, highMinor, values, 0);
+    }
 
-private int appendValues(int subtree, long major, long lowMinor, long highMinor, long[] values, int oldCount) {
-int count = oldCount;
-for (int index = subtree; index != NO_INDEX; ) {
-long node = nodes.getRecord(index);
-if (compareKey(major, highMinor, node) <= 0) { index = LEFT.get(node); continue; }
-if (compareKey(major, lowMinor, node) < 0) {
-count = appendValues(LEFT.get(node), major, lowMinor, highMinor, values, count);
-values[count++] = VALUE.get(node);
-}
-index = RIGHT.get(node);
-}
-return count;
-}
+    private int appendValues(int subtree, long major, long lowMinor, long highMinor, long[] values, int oldCount) {
+        int count = oldCount;
+        for (int index = subtree; index != NO_INDEX; ) {
+            long node = nodes.getRecord(index);
+            if (compareKey(major, highMinor, node) <= 0) {
+                index = LEFT.get(node);
+                continue;
+            }
+            if (compareKey(major, lowMinor, node) < 0) {
+                count = appendValues(LEFT.get(node), major, lowMinor, highMinor, values, count);
+                values[count++] = VALUE.get(node);
+            }
+            index = RIGHT.get(node);
+        }
+        return count;
+    }
 
-public void addEntry(long major, long minor, int value) {
+    public void addEntry(long major, long minor, int value) {
         long node = nodes.allocateRecord();
         MAJOR.set(node, major);
         MINOR.set(node, minor);

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import com.lucerna.exchange.engine.state.QuoteGroupRecord;
-import com.lucerna.exchange.engine.state.StopSideRecord;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
@@ -13,8 +11,10 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.StopSideRecord;
 import java.util.List;
 import java.util.Locale;
 
@@ -28,8 +28,8 @@ enum Section {
     SESSION(6, SessionRecord.LAYOUT, SessionRecord.CODEC),
     RESULT(7, ResultRecord.LAYOUT, ResultRecord.CODEC),
     QUOTE_GROUP(14, QuoteGroupRecord.LAYOUT, QuoteGroupRecord.CODEC),
-SPARED_STOPS(15, StopSideRecord.LAYOUT, StopSideRecord.CODEC),
-OPEN_ORDER(8, OrderRecord.LAYOUT, OrderRecord.OPEN_CODEC),
+    SPARED_STOPS(15, StopSideRecord.LAYOUT, StopSideRecord.CODEC),
+    OPEN_ORDER(8, OrderRecord.LAYOUT, OrderRecord.OPEN_CODEC),
     CLOSED_ORDER(9, OrderRecord.LAYOUT, OrderRecord.CLOSED_CODEC),
     ORDER_CONDITION(10, OrderExtensionRecord.LAYOUT, OrderExtensionRecord.CODEC),
     IDEMPOTENCY(12, IdempotencyRecord.LAYOUT, IdempotencyRecord.CODEC),

@@ -1,8 +1,5 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import com.lucerna.exchange.engine.state.QuoteGroupRecord;
-import com.lucerna.exchange.engine.state.QuoteGroups;
-import com.lucerna.exchange.engine.state.StopSideRecord;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.engine.memory.FrozenTable;
@@ -18,7 +15,10 @@ import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
+import com.lucerna.exchange.engine.state.QuoteGroups;
 import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.StopSideRecord;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,9 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable positions;
     private final FrozenTable keys;
     private final FrozenTable sessions;
-    private final FrozenTable results; private final FrozenTable quoteGroups; private final FrozenTable stopSides;
+    private final FrozenTable results;
+    private final FrozenTable quoteGroups;
+    private final FrozenTable stopSides;
     private final FrozenTable orders;
     private final FrozenTable extensions;
     private final IdSet accountIds;
@@ -73,7 +75,9 @@ public final class StateEncoder implements FrozenState {
         keys = state.sessions.keys.freezeTable(viewPosition);
         sessions = state.sessions.table.freezeTable(viewPosition);
         results = state.sessions.results.blocks.freezeTable(viewPosition);
-        quoteGroups = state.quoteGroups.table.freezeTable(viewPosition); stopSides = state.stopSides.table.freezeTable(viewPosition); orders = state.knownOrders.table.freezeTable(viewPosition);
+        quoteGroups = state.quoteGroups.table.freezeTable(viewPosition);
+        stopSides = state.stopSides.table.freezeTable(viewPosition);
+        orders = state.knownOrders.table.freezeTable(viewPosition);
         extensions = state.knownOrders.extensions.freezeTable(viewPosition);
         accountIds = state.accounts.ids;
         keyIds = state.sessions.keyIds;
@@ -170,9 +174,20 @@ public final class StateEncoder implements FrozenState {
             case KEY -> new IdRecordSource(keys, keyIds, 0, KeyRecord.KEY_ID);
             case SESSION -> new SortedRecordSource(sessions, scratch, ID_PREFIX_BYTES, SessionRecord.SESSION_ID::get);
             case RESULT -> new ResultSource(sessions, results, scratch);
-            case QUOTE_GROUP -> new SortedRecordSource(quoteGroups, scratch, ID_PREFIX_BYTES, group -> selectKey(QuoteGroups.isPresent(group), QuoteGroupRecord.KEY.get(group)));
-case SPARED_STOPS -> new SortedRecordSource(stopSides, scratch, ID_PREFIX_BYTES, stops -> selectKey(StopSideRecord.FIRST_SPARED_ID.get(stops) != 0, StopSideRecord.KEY.get(stops)));
-case OPEN_ORDER ->
+            case QUOTE_GROUP ->
+                new SortedRecordSource(
+                        quoteGroups,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        group -> selectKey(QuoteGroups.isPresent(group), QuoteGroupRecord.KEY.get(group)));
+            case SPARED_STOPS ->
+                new SortedRecordSource(
+                        stopSides,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        stops -> selectKey(
+                                StopSideRecord.FIRST_SPARED_ID.get(stops) != 0, StopSideRecord.KEY.get(stops)));
+            case OPEN_ORDER ->
                 new OrderSource(
                         new SortedRecordSource(
                                 orders,

@@ -1,8 +1,5 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import com.lucerna.exchange.engine.state.QuoteGroupRecord;
-import com.lucerna.exchange.protocol.QuoteLimits;
-import com.lucerna.exchange.engine.state.StopSideRecord;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.EngineRestorer;
@@ -19,11 +16,14 @@ import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.StopSideRecord;
+import com.lucerna.exchange.protocol.QuoteLimits;
 import org.agrona.DirectBuffer;
 
 /**
@@ -96,7 +96,9 @@ public final class StateLoader implements AutoCloseable {
             case KEY -> loadKey(buffer.decodeRecord());
             case SESSION -> loadSession(buffer.decodeRecord());
             case RESULT -> loadResult(buffer.decodeRecord());
-            case QUOTE_GROUP -> loadQuoteGroup(buffer.decodeRecord()); case SPARED_STOPS -> loadSparedStops(buffer.decodeRecord()); case CLOSED_ORDER -> orderLoader.loadClosedOrder();
+            case QUOTE_GROUP -> loadQuoteGroup(buffer.decodeRecord());
+            case SPARED_STOPS -> loadSparedStops(buffer.decodeRecord());
+            case CLOSED_ORDER -> orderLoader.loadClosedOrder();
             case ORDER_CONDITION -> orderLoader.loadExtension(buffer.decodeRecord());
             case IDEMPOTENCY -> loadIdempotencyEntry();
             case ACCOUNT_EXTENSION -> loadAccountExtension(buffer.decodeRecord());
@@ -154,7 +156,8 @@ public final class StateLoader implements AutoCloseable {
         long position = state.accounts.claimPosition(accountId, marketId);
         buffer.checkField(!PositionRecord.hasEncodedState(position), "marketId", marketId);
         state.timers.setDeadManDeadline(position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(source));
-        state.timers.setSparesStops(position, PositionRecord.SPARES_STOPS.get(source) != 0); PositionRecord.CODEC.copyFields(source, position);
+        state.timers.setSparesStops(position, PositionRecord.SPARES_STOPS.get(source) != 0);
+        PositionRecord.CODEC.copyFields(source, position);
         state.unconfirmedStep.indexPosition(position);
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
             if (PositionRecord.getVoidReason(position, side) != 0) {
@@ -186,7 +189,9 @@ public final class StateLoader implements AutoCloseable {
         if (SessionRecord.IS_CONNECTED.get(source) != 0) {
             state.sessions.setConnected(session, SessionRecord.SHARD_ID.get(source));
         }
-        state.sessions.setDisconnectScope(session, SessionRecord.HAS_SESSION_SCOPE.get(source) != 0, SessionRecord.SPARES_STOPS.get(source) != 0); SessionRecord.CODEC.copyFields(source, session);
+        state.sessions.setDisconnectScope(
+                session, SessionRecord.HAS_SESSION_SCOPE.get(source) != 0, SessionRecord.SPARES_STOPS.get(source) != 0);
+        SessionRecord.CODEC.copyFields(source, session);
         if (SessionRecord.IS_TIMER_ARMED.get(source) != 0) {
             state.timers.armDisconnectTimer(session, SessionRecord.TIMER_DEADLINE_MS.get(source));
         }
@@ -212,13 +217,14 @@ public final class StateLoader implements AutoCloseable {
         ResultRecord.copySlot(source, state.sessions.results.appendResult(session, sequence, 0));
     }
 
-private void loadQuoteGroup(long source) {
-int key = QuoteGroupRecord.KEY.get(source);
-buffer.checkField(key > 0 && state.accounts.hasAccount(key / QuoteLimits.GROUP_COUNT), "key", key);
-QuoteGroupRecord.CODEC.copyFields(source, state.quoteGroups.claimGroup(key));
-}
+    private void loadQuoteGroup(long source) {
+        int key = QuoteGroupRecord.KEY.get(source);
+        buffer.checkField(key > 0 && state.accounts.hasAccount(key / QuoteLimits.GROUP_COUNT), "key", key);
+        QuoteGroupRecord.CODEC.copyFields(source, state.quoteGroups.claimGroup(key));
+    }
 
-private void loadSparedStops(long source) {
-state.stopSides.setFirstSparedId(state.stopSides.claimSide(StopSideRecord.KEY.get(source)), StopSideRecord.FIRST_SPARED_ID.get(source));
-}
+    private void loadSparedStops(long source) {
+        state.stopSides.setFirstSparedId(
+                state.stopSides.claimSide(StopSideRecord.KEY.get(source)), StopSideRecord.FIRST_SPARED_ID.get(source));
+    }
 }

@@ -46,7 +46,7 @@ public final class EngineLimits {
     public static final int MAX_PROTECTIVE_ORDERS = 4;
 
     public static final int MAX_SESSIONS_PER_KEY = 256;
-static final int MAX_QUOTE_GROUPS = 1 << 24;
+    static final int MAX_QUOTE_GROUPS = 1 << 24;
 
     public static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
     /** From rules version 4, each account can rest this many orders whatever the others do. */

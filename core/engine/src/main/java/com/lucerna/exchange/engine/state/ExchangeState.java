@@ -39,9 +39,9 @@ public final class ExchangeState {
 
     public final Sessions sessions = new Sessions(store);
     public final QuoteGroups quoteGroups = new QuoteGroups(store);
-public final OwnedOrders ownedOrders = new OwnedOrders(store, knownOrders, sessions, quoteGroups);
-public final StopSides stopSides = new StopSides(store, knownOrders);
-public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
+    public final OwnedOrders ownedOrders = new OwnedOrders(store, knownOrders, sessions, quoteGroups);
+    public final StopSides stopSides = new StopSides(store, knownOrders);
+    public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
 
     /** Whether the present batch has had a {@code MemoryPressureInput}. No snapshot needs it. */
@@ -58,8 +58,17 @@ public final Timers timers = new Timers(accounts.positions, sessions.table, tree
         rules = new Rules(rulesVersion);
         markets = new Markets(store, knownOrders.table, treeNodes, shardCount);
         marginSums = new MarginSums(accounts, markets);
-        openOrders =
-                new OpenOrders(store, knownOrders, ownedOrders, stopSides, lastOrderEvents, accounts, markets, marginSums, treeNodes, global);
+        openOrders = new OpenOrders(
+                store,
+                knownOrders,
+                ownedOrders,
+                stopSides,
+                lastOrderEvents,
+                accounts,
+                markets,
+                marginSums,
+                treeNodes,
+                global);
         positionSweeper = new PositionSweeper(accounts);
     }
 
@@ -79,14 +88,20 @@ public final Timers timers = new Timers(accounts.positions, sessions.table, tree
                 && Math.max(accounts.getMaxAccountId(), sessions.getMaxKeyId()) <= limits.maxId()
                 && sessions.getKeyCount() <= limits.maxKeyCount()
                 && sessions.getSessionCount() <= limits.maxSessionCount();
-        return isWithinLimits && !usesQuotesOrCancelScopes() && !openOrders.hasUntriggeredRemainder() ? RulesVersion.OLDEST : RulesVersion.V5;
+        return isWithinLimits && !usesQuotesOrCancelScopes() && !openOrders.hasUntriggeredRemainder()
+                ? RulesVersion.OLDEST
+                : RulesVersion.V5;
     }
 
     private boolean usesQuotesOrCancelScopes() {
-return quoteGroups.table.getRecordCount() != 0 || !ownedOrders.isEmpty() || sessions.hasDisconnectScopes() || timers.hasSparingSwitches() || openOrders.hasSparedStops();
-}
+        return quoteGroups.table.getRecordCount() != 0
+                || !ownedOrders.isEmpty()
+                || sessions.hasDisconnectScopes()
+                || timers.hasSparingSwitches()
+                || openOrders.hasSparedStops();
+    }
 
-/** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
+    /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < getMinRulesVersion()) {
             throw new IllegalArgumentException(
@@ -102,7 +117,8 @@ return quoteGroups.table.getRecordCount() != 0 || !ownedOrders.isEmpty() || sess
                 LegacyListenKeys.exportRegisters(this);
             }
             if (rulesVersion < RulesVersion.V5) {
-                idempotency.moveRejections(knownOrders); sessions.clearInvalidations();
+                idempotency.moveRejections(knownOrders);
+                sessions.clearInvalidations();
             }
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();
@@ -204,7 +220,9 @@ return quoteGroups.table.getRecordCount() != 0 || !ownedOrders.isEmpty() || sess
         return globalTable.getLiveBytes()
                 + treeNodes.getLiveBytes()
                 + accounts.getLiveBytes()
-                + knownOrders.getLiveBytes() + ownedOrders.getLiveBytes() + stopSides.getLiveBytes()
+                + knownOrders.getLiveBytes()
+                + ownedOrders.getLiveBytes()
+                + stopSides.getLiveBytes()
                 + idempotency.getLiveBytes()
                 + markets.getLiveBytes()
                 + sessions.getLiveBytes();

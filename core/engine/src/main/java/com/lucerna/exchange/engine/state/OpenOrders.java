@@ -15,7 +15,9 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
  * indexes of expiries, triggers and voided orders. It emits no events.
  */
 public final class OpenOrders {
-    private final KnownOrders knownOrders; private final OwnedOrders ownedOrders; private final StopSides stopSides;
+    private final KnownOrders knownOrders;
+    private final OwnedOrders ownedOrders;
+    private final StopSides stopSides;
     private final LastOrderEvents lastEvents;
     private final Table orders;
     private final SequentialIdIndex orderById;
@@ -40,7 +42,9 @@ public final class OpenOrders {
 
     OpenOrders(
             Store store,
-            KnownOrders knownOrders, OwnedOrders ownedOrders, StopSides stopSides,
+            KnownOrders knownOrders,
+            OwnedOrders ownedOrders,
+            StopSides stopSides,
             LastOrderEvents lastEvents,
             AccountState accounts,
             Markets markets,
@@ -49,7 +53,9 @@ public final class OpenOrders {
             long global) {
         this.global = global;
         this.lastEvents = lastEvents;
-        this.knownOrders = knownOrders; this.ownedOrders = ownedOrders; this.stopSides = stopSides;
+        this.knownOrders = knownOrders;
+        this.ownedOrders = ownedOrders;
+        this.stopSides = stopSides;
         this.accounts = accounts;
         this.markets = markets;
         this.marginSums = marginSums;
@@ -81,35 +87,44 @@ public final class OpenOrders {
     }
 
     /** Returns the side's first stop above {@code orderId} that its pending mass cancel spares, or no record. */
-public long findSparedStopAfter(long position, int side, long orderId) {
-long voidId = PositionRecord.getVoidOrderId(position, side);
-long stop = voidId == 0 ? NO_RECORD : stopSides.findSparedOrderAfter(stopSides.getSide(position, side), orderId);
-return stop != NO_RECORD && OrderRecord.ORDER_ID.get(stop) <= voidId ? stop : NO_RECORD;
-}
+    public long findSparedStopAfter(long position, int side, long orderId) {
+        long voidId = PositionRecord.getVoidOrderId(position, side);
+        long stop =
+                voidId == 0 ? NO_RECORD : stopSides.findSparedOrderAfter(stopSides.getSide(position, side), orderId);
+        return stop != NO_RECORD && OrderRecord.ORDER_ID.get(stop) <= voidId ? stop : NO_RECORD;
+    }
 
-/** Returns whether a pending mass cancel spares an order, which earlier rules would take for voided. */
-boolean hasSparedStops() {
-SortedIndex sides = stopSides.sparingSides;
-for (long node = sides.getFirstNode(); node != NO_RECORD; node = sides.findNextNode(node)) {
-long stop = stopSides.findSparedOrderAfter(stopSides.table.getRecord(SortedIndex.getValue(node)), 0);
-if (stop != NO_RECORD && OrderRecord.ORDER_ID.get(stop) <= PositionRecord.getVoidOrderId(getPosition(stop), OrderRecord.getSide(stop))) { return true; }
-}
-return false;
-}
+    /** Returns whether a pending mass cancel spares an order, which earlier rules would take for voided. */
+    boolean hasSparedStops() {
+        SortedIndex sides = stopSides.sparingSides;
+        for (long node = sides.getFirstNode(); node != NO_RECORD; node = sides.findNextNode(node)) {
+            long stop = stopSides.findSparedOrderAfter(stopSides.table.getRecord(SortedIndex.getValue(node)), 0);
+            if (stop != NO_RECORD
+                    && OrderRecord.ORDER_ID.get(stop)
+                            <= PositionRecord.getVoidOrderId(getPosition(stop), OrderRecord.getSide(stop))) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** Returns whether a mass cancel has covered an open order. */
+    /** Returns whether a mass cancel has covered an open order. */
     public boolean isVoided(long order) {
         long position = getPosition(order);
         int side = OrderRecord.getSide(order);
         return PositionRecord.getVoidReason(position, side) != 0
-                && OrderRecord.ORDER_ID.get(order) <= PositionRecord.getVoidOrderId(position, side) && !stopSides.isSpared(order);
+                && OrderRecord.ORDER_ID.get(order) <= PositionRecord.getVoidOrderId(position, side)
+                && !stopSides.isSpared(order);
     }
 
     /** Returns whether an open order is voided or {@link OwnedOrders invalidated}, so that only its last events are due. */
-private boolean isCancelled(long order) { return isVoided(order) || ownedOrders.isInvalidated(order); }
+    private boolean isCancelled(long order) {
+        return isVoided(order) || ownedOrders.isInvalidated(order);
+    }
 
-/** An invalidated order counts as expired. */
-public boolean isVoidedOrExpired(long order, long nowMs) { return isCancelled(order)
+    /** An invalidated order counts as expired. */
+    public boolean isVoidedOrExpired(long order, long nowMs) {
+        return isCancelled(order)
                 || (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY) && getExpiryMs(order) <= nowMs);
     }
 
@@ -135,12 +150,16 @@ public boolean isVoidedOrExpired(long order, long nowMs) { return isCancelled(or
 
     /** Returns the close reason that goes with {@link #getVisibleStatus}. */
     public OrderReason getVisibleReason(long order) {
-        return OrderRecord.isOpen(order) && isCancelled(order) ? getLapseReason(order) : lastEvents.getCloseReason(order);
+        return OrderRecord.isOpen(order) && isCancelled(order)
+                ? getLapseReason(order)
+                : lastEvents.getCloseReason(order);
     }
 
     /** Returns why a voided, invalidated or expired order closes. */
-public OrderReason getLapseReason(long order) {
-if (!isVoided(order)) { return ownedOrders.isInvalidated(order) ? ownedOrders.getReason(order) : OrderReason.EXPIRED; }
+    public OrderReason getLapseReason(long order) {
+        if (!isVoided(order)) {
+            return ownedOrders.isInvalidated(order) ? ownedOrders.getReason(order) : OrderReason.EXPIRED;
+        }
         return OrderReason.get((short) PositionRecord.getVoidReason(getPosition(order), OrderRecord.getSide(order)));
     }
 
@@ -154,21 +173,25 @@ if (!isVoided(order)) { return ownedOrders.isInvalidated(order) ? ownedOrders.ge
             return orders.getRecord(orderByExpiry.getFirstValue());
         }
         long node = findFirstVoidedSide(isByMarket);
-        return node == NO_RECORD ? ownedOrders.findNextRemoval() : findFirstVoidedOrder(getVoidedSideBlock(node)); }
+        return node == NO_RECORD ? ownedOrders.findNextRemoval() : findFirstVoidedOrder(getVoidedSideBlock(node));
+    }
 
-/** The side's list is in id order, so only spared stops can precede a voided order. Each is skipped once. */
-private long findFirstVoidedOrder(long sideBlock) {
-long order = PositionRecord.ORDERS.findFirst(ordersAddress, sideBlock);
-long stops = order == NO_RECORD ? NO_RECORD : stopSides.findSideOf(order);
-if (stops != NO_RECORD && StopSideRecord.LAST_SKIPPED.get(stops) != NO_INDEX) {
-order = PositionRecord.ORDERS.findNext(ordersAddress, orders.getRecord(StopSideRecord.LAST_SKIPPED.get(stops)));
-}
-for (; order != NO_RECORD && !isVoided(order); order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
-if (stopSides.findSideOf(order) == NO_RECORD) { return NO_RECORD; }
-StopSideRecord.LAST_SKIPPED.set(stops, orders.getIndex(order));
-}
-return order;
-}
+    /** The side's list is in id order, so only spared stops can precede a voided order. Each is skipped once. */
+    private long findFirstVoidedOrder(long sideBlock) {
+        long order = PositionRecord.ORDERS.findFirst(ordersAddress, sideBlock);
+        long stops = order == NO_RECORD ? NO_RECORD : stopSides.findSideOf(order);
+        if (stops != NO_RECORD && StopSideRecord.LAST_SKIPPED.get(stops) != NO_INDEX) {
+            order = PositionRecord.ORDERS.findNext(
+                    ordersAddress, orders.getRecord(StopSideRecord.LAST_SKIPPED.get(stops)));
+        }
+        for (; order != NO_RECORD && !isVoided(order); order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
+            if (stopSides.findSideOf(order) == NO_RECORD) {
+                return NO_RECORD;
+            }
+            StopSideRecord.LAST_SKIPPED.set(stops, orders.getIndex(order));
+        }
+        return order;
+    }
 
     /** By market, the removal starts after the market that had the last turn. */
     private long findFirstVoidedSide(boolean isByMarket) {
@@ -239,8 +262,12 @@ return order;
 
     /** The part of {@link #openOrder} that concerns the extension. */
     public void indexExtension(long order, Market market) {
-if (OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)) { ownedOrders.addOrder(order); }
-if (OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order)) != 0) { addStop(order); }
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)) {
+            ownedOrders.addOrder(order);
+        }
+        if (OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order)) != 0) {
+            addStop(order);
+        }
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
             orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
@@ -252,33 +279,42 @@ if (OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order)) != 0)
     }
 
     /** A restore links an order before it has the trigger, and so has taken a spared stop for a voided order. */
-private void addStop(long order) {
-boolean isInPosition = !isVoided(order);
-long stops = stopSides.addOrder(order, getPosition(order));
-if (isInPosition) {
-boolean hasOpenLots = OrderRecord.isResting(order) && !OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY);
-StopSideRecord.ACTIVE_COUNT.add(stops, 1);
-StopSideRecord.OPEN_LOTS.add(stops, hasOpenLots ? OrderRecord.getRemainingLots(order) : 0);
-} else {
-recountOrder(order);
-}
-}
+    private void addStop(long order) {
+        boolean isInPosition = !isVoided(order);
+        long stops = stopSides.addOrder(order, getPosition(order));
+        if (isInPosition) {
+            boolean hasOpenLots =
+                    OrderRecord.isResting(order) && !OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY);
+            StopSideRecord.ACTIVE_COUNT.add(stops, 1);
+            StopSideRecord.OPEN_LOTS.add(stops, hasOpenLots ? OrderRecord.getRemainingLots(order) : 0);
+        } else {
+            recountOrder(order);
+        }
+    }
 
-/** Adds an open order to the sums of its side, unless it is voided. */
-private void recountOrder(long order) {
-if (isVoided(order)) { return; }
-PositionRecord.ACTIVE_ORDER_COUNT.add(getSideBlock(order), 1);
-if (stopSides.findSideOf(order) != NO_RECORD) { StopSideRecord.ACTIVE_COUNT.add(stopSides.findSideOf(order), 1); }
-if (OrderRecord.isResting(order)) { addToPosition(order); }
-}
+    /** Adds an open order to the sums of its side, unless it is voided. */
+    private void recountOrder(long order) {
+        if (isVoided(order)) {
+            return;
+        }
+        PositionRecord.ACTIVE_ORDER_COUNT.add(getSideBlock(order), 1);
+        if (stopSides.findSideOf(order) != NO_RECORD) {
+            StopSideRecord.ACTIVE_COUNT.add(stopSides.findSideOf(order), 1);
+        }
+        if (OrderRecord.isResting(order)) {
+            addToPosition(order);
+        }
+    }
 
-private void addOpenLots(long order, int lots) {
-PositionRecord.OPEN_LOTS.add(getSideBlock(order), lots);
-long stops = stopSides.findSideOf(order);
-if (stops != NO_RECORD) { StopSideRecord.OPEN_LOTS.add(stops, lots); }
-}
+    private void addOpenLots(long order, int lots) {
+        PositionRecord.OPEN_LOTS.add(getSideBlock(order), lots);
+        long stops = stopSides.findSideOf(order);
+        if (stops != NO_RECORD) {
+            StopSideRecord.OPEN_LOTS.add(stops, lots);
+        }
+    }
 
-/** Turns an untriggered order into a writable open one that does not rest yet. */
+    /** Turns an untriggered order into a writable open one that does not rest yet. */
     public void releaseTrigger(long order, Market market) {
         orders.prepareWrite(order);
         PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), -1);
@@ -411,7 +447,10 @@ if (stops != NO_RECORD) { StopSideRecord.OPEN_LOTS.add(stops, lots); }
         orders.prepareWrite(order);
         if (isIndexed) {
             unlinkOrder(order, market);
-        } if (OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)) { ownedOrders.removeOrder(order, isIndexed); }
+        }
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)) {
+            ownedOrders.removeOrder(order, isIndexed);
+        }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
             OrderRecord.setStatus(order, status);
 
@@ -428,58 +467,75 @@ if (stops != NO_RECORD) { StopSideRecord.OPEN_LOTS.add(stops, lots); }
         knownOrders.freeOrder(order);
     }
 
-/** Voids one side of a position in O(log n), and returns the number of orders that were not voided yet. */
-public int voidOrders(long position, int side, OrderReason reason, boolean sparesStops) {
-long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(global);
-return voidOrdersUpTo(position, side, reason, lastOrderId, sparesStops);
-}
+    /** Voids one side of a position in O(log n), and returns the number of orders that were not voided yet. */
+    public int voidOrders(long position, int side, OrderReason reason, boolean sparesStops) {
+        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(global);
+        return voidOrdersUpTo(position, side, reason, lastOrderId, sparesStops);
+    }
 
-/** As {@link #voidOrders}, but leaves the orders after {@code lastOrderId} open, and takes time for each of those. */
-public int voidOrdersUpTo(long position, int side, OrderReason reason, long lastOrderId, boolean sparesStops) {
-long sideBlock = PositionRecord.getSideBlock(position, side);
-int oldCount = PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock);
-if (oldCount == 0) { return 0; }
-long stops = stopSides.getSide(position, side);
-boolean isSparing = sparesStops && StopSideRecord.ACTIVE_COUNT.get(stops) > 0;
-long firstLater = lastOrderId == GlobalRecord.LAST_ORDER_ID.get(global) ? NO_RECORD : findOrderAfter(position, side, lastOrderId);
-int keptCount = isSparing ? StopSideRecord.ACTIVE_COUNT.get(stops) : 0;
-for (long order = firstLater; order != NO_RECORD; order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
-keptCount += isVoided(order) || (isSparing && stopSides.findSideOf(order) != NO_RECORD) ? 0 : 1;
-}
-if (keptCount == oldCount) { return 0; }
-long oldVoidId = PositionRecord.getVoidOrderId(position, side);
-long voidId = Math.max(oldVoidId, lastOrderId);
-long firstSparedId = StopSideRecord.FIRST_SPARED_ID.get(stops);
-if (isSparing) {
-stopSides.setFirstSparedId(stops, firstSparedId == 0 ? oldVoidId + 1 : firstSparedId);
-} else {
-stopSides.setFirstSparedId(stops, firstSparedId == 0 || lastOrderId == voidId ? 0 : Math.max(firstSparedId, lastOrderId + 1));
-StopSides.clearSums(stops);
-}
-if (PositionRecord.getVoidReason(position, side) == 0) { indexVoidedSide(position, side); }
-accounts.positions.prepareWrite(position);
-PositionRecord.setVoided(position, side, reason.value(), voidId);
-retainStops(position, side, stops);
-for (long order = firstLater; order != NO_RECORD; order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
-if (!isSparing || stopSides.findSideOf(order) == NO_RECORD) { recountOrder(order); }
-}
-marginSums.updateExposure(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)), position);
-return oldCount - keptCount;
-}
+    /** As {@link #voidOrders}, but leaves the orders after {@code lastOrderId} open, and takes time for each of those. */
+    public int voidOrdersUpTo(long position, int side, OrderReason reason, long lastOrderId, boolean sparesStops) {
+        long sideBlock = PositionRecord.getSideBlock(position, side);
+        int oldCount = PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock);
+        if (oldCount == 0) {
+            return 0;
+        }
+        long stops = stopSides.getSide(position, side);
+        boolean isSparing = sparesStops && StopSideRecord.ACTIVE_COUNT.get(stops) > 0;
+        long firstLater = lastOrderId == GlobalRecord.LAST_ORDER_ID.get(global)
+                ? NO_RECORD
+                : findOrderAfter(position, side, lastOrderId);
+        int keptCount = isSparing ? StopSideRecord.ACTIVE_COUNT.get(stops) : 0;
+        for (long order = firstLater;
+                order != NO_RECORD;
+                order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
+            keptCount += isVoided(order) || (isSparing && stopSides.findSideOf(order) != NO_RECORD) ? 0 : 1;
+        }
+        if (keptCount == oldCount) {
+            return 0;
+        }
+        long oldVoidId = PositionRecord.getVoidOrderId(position, side);
+        long voidId = Math.max(oldVoidId, lastOrderId);
+        long firstSparedId = StopSideRecord.FIRST_SPARED_ID.get(stops);
+        if (isSparing) {
+            stopSides.setFirstSparedId(stops, firstSparedId == 0 ? oldVoidId + 1 : firstSparedId);
+        } else {
+            stopSides.setFirstSparedId(
+                    stops, firstSparedId == 0 || lastOrderId == voidId ? 0 : Math.max(firstSparedId, lastOrderId + 1));
+            StopSides.clearSums(stops);
+        }
+        if (PositionRecord.getVoidReason(position, side) == 0) {
+            indexVoidedSide(position, side);
+        }
+        accounts.positions.prepareWrite(position);
+        PositionRecord.setVoided(position, side, reason.value(), voidId);
+        retainStops(position, side, stops);
+        for (long order = firstLater;
+                order != NO_RECORD;
+                order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
+            if (!isSparing || stopSides.findSideOf(order) == NO_RECORD) {
+                recountOrder(order);
+            }
+        }
+        marginSums.updateExposure(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)), position);
+        return oldCount - keptCount;
+    }
 
-/** Reduces the sums and the reduce-only list of a side to the orders that {@code stops} counts as active. */
-private void retainStops(long position, int side, long stops) {
-long sideBlock = PositionRecord.getSideBlock(position, side);
-long order = StopSideRecord.ACTIVE_COUNT.get(stops) == 0 ? NO_RECORD : findFirstReduceOnly(position, side);
-PositionRecord.ACTIVE_ORDER_COUNT.set(sideBlock, StopSideRecord.ACTIVE_COUNT.get(stops));
-PositionRecord.OPEN_LOTS.set(sideBlock, StopSideRecord.OPEN_LOTS.get(stops));
-PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, NO_INDEX);
-while (order != NO_RECORD) {
-long nextOrder = findNextReduceOnly(order);
-if (stopSides.findSideOf(order) != NO_RECORD) { addToPosition(order); }
-order = nextOrder;
-}
-}
+    /** Reduces the sums and the reduce-only list of a side to the orders that {@code stops} counts as active. */
+    private void retainStops(long position, int side, long stops) {
+        long sideBlock = PositionRecord.getSideBlock(position, side);
+        long order = StopSideRecord.ACTIVE_COUNT.get(stops) == 0 ? NO_RECORD : findFirstReduceOnly(position, side);
+        PositionRecord.ACTIVE_ORDER_COUNT.set(sideBlock, StopSideRecord.ACTIVE_COUNT.get(stops));
+        PositionRecord.OPEN_LOTS.set(sideBlock, StopSideRecord.OPEN_LOTS.get(stops));
+        PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, NO_INDEX);
+        while (order != NO_RECORD) {
+            long nextOrder = findNextReduceOnly(order);
+            if (stopSides.findSideOf(order) != NO_RECORD) {
+                addToPosition(order);
+            }
+            order = nextOrder;
+        }
+    }
 
     public void indexVoidedSide(long position, int side) {
         voidedSidesByMarket.addEntry(
@@ -512,25 +568,28 @@ order = nextOrder;
         }
         long sideBlock = getSideBlock(order);
         boolean isVoided = isVoided(order);
-long stops = stopSides.findSideOf(order);
-if (stops != NO_RECORD) { stopSides.removeOrder(order, stops, isVoided); }
-PositionRecord.ORDERS.removeRecord(ordersAddress, sideBlock, order);
+        long stops = stopSides.findSideOf(order);
+        if (stops != NO_RECORD) {
+            stopSides.removeOrder(order, stops, isVoided);
+        }
+        PositionRecord.ORDERS.removeRecord(ordersAddress, sideBlock, order);
         market.shard.sideSeekIndex.removeRecord(sideBlock, order);
         AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), -1);
         market.shard.openOrderCount--;
-        if (isVoided) { endMassCancelIfDone(getPosition(order), OrderRecord.getSide(order));
+        if (isVoided) {
+            endMassCancelIfDone(getPosition(order), OrderRecord.getSide(order));
         } else {
             PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, -1);
         }
     }
 
-    
     private void endMassCancelIfDone(long position, int side) {
         if (findFirstVoidedOrder(PositionRecord.getSideBlock(position, side)) == NO_RECORD) {
             voidedSides.removeEntry(PositionRecord.ACCOUNT_ID.get(position), getSideKey(position, side));
             voidedSidesByMarket.removeEntry(PositionRecord.MARKET_ID.get(position), getAccountSideKey(position, side));
             accounts.positions.prepareWrite(position);
-            PositionRecord.setVoided(position, side, 0, 0); stopSides.setFirstSparedId(stopSides.getSide(position, side), 0);
+            PositionRecord.setVoided(position, side, 0, 0);
+            stopSides.setFirstSparedId(stopSides.getSide(position, side), 0);
         }
     }
 

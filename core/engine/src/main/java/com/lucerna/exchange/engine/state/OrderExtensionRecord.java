@@ -31,27 +31,31 @@ public final class OrderExtensionRecord {
     public static final Field.Int64 TERMS_HASH = LAYOUT.addInt64("termsHash");
 
     /** The session whose disconnect cancels the open order, or 0. */
-static final Field.Int32 SESSION_ID = LAYOUT.addInt32("sessionId");
+    static final Field.Int32 SESSION_ID = LAYOUT.addInt32("sessionId");
 
-/** The key of a quote's group, or 0. */
-static final Field.Int32 GROUP_KEY = LAYOUT.addInt32("groupKey");
+    /** The key of a quote's group, or 0. */
+    static final Field.Int32 GROUP_KEY = LAYOUT.addInt32("groupKey");
 
-static final Field.Int32 GROUP_GENERATION = LAYOUT.addInt32("groupGeneration");
+    static final Field.Int32 GROUP_GENERATION = LAYOUT.addInt32("groupGeneration");
 
-/** Derived: the index of the {@link QuoteGroupRecord}. */
-static final Field.Int32 GROUP = LAYOUT.addInt32("group");
+    /** Derived: the index of the {@link QuoteGroupRecord}. */
+    static final Field.Int32 GROUP = LAYOUT.addInt32("group");
 
-/** Derived: the index of the {@link StopSideRecord} of an open order with a trigger. */
-static final Field.Int32 STOP_SIDE = LAYOUT.addInt32("stopSide");
+    /** Derived: the index of the {@link StopSideRecord} of an open order with a trigger. */
+    static final Field.Int32 STOP_SIDE = LAYOUT.addInt32("stopSide");
 
-public static final RecordCodec CODEC = new RecordCodec(List.of(
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ORDER_ID,
                     EXPIRE_TIME_MS,
                     TRIGGER_KIND,
                     TRIGGER_PRICE_TICKS,
                     REQUESTED_LOTS,
                     UPDATE_TIME_MS,
-                    DEFERRAL_DEADLINE_MS, SESSION_ID, GROUP_KEY, GROUP_GENERATION)).introduceFields(RulesVersion.V5, SESSION_ID, GROUP_KEY, GROUP_GENERATION)
+                    DEFERRAL_DEADLINE_MS,
+                    SESSION_ID,
+                    GROUP_KEY,
+                    GROUP_GENERATION))
+            .introduceFields(RulesVersion.V5, SESSION_ID, GROUP_KEY, GROUP_GENERATION)
             .introduceFields(RulesVersion.V4, DEFERRAL_DEADLINE_MS)
             .introduceFields(RulesVersion.V3, REQUESTED_LOTS, UPDATE_TIME_MS);
 
@@ -59,7 +63,9 @@ public static final RecordCodec CODEC = new RecordCodec(List.of(
 
     public static boolean hasEncodedState(long extension) {
         return EXPIRE_TIME_MS.get(extension) != 0
-                || TRIGGER_KIND.get(extension) != 0 || SESSION_ID.get(extension) != 0 || GROUP_KEY.get(extension) != 0
+                || TRIGGER_KIND.get(extension) != 0
+                || SESSION_ID.get(extension) != 0
+                || GROUP_KEY.get(extension) != 0
                 || REQUESTED_LOTS.get(extension) != 0
                 || UPDATE_TIME_MS.get(extension) != 0;
     }

@@ -85,9 +85,8 @@ public final class OrderRecord {
     /** A web order that was placed under memory pressure. Never set before rules version 4. */
     public static final int UNDER_PRESSURE = 1 << 14;
 
-/** An open order that is among the {@link OwnedOrders}. Never set before rules version 5. */
-public static final int HAS_OWNER = 1 << 15;
-
+    /** An open order that is among the {@link OwnedOrders}. Never set before rules version 5. */
+    public static final int HAS_OWNER = 1 << 15;
 
     private static final int TIME_IN_FORCE_SHIFT = 1;
     private static final int FLAGS_SHIFT = 3;

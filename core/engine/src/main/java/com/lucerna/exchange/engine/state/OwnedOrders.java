@@ -1,10 +1,12 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.protocol.sbe.OrderReason;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+
 /**
  * The open orders that have an {@link OrderRecord#HAS_OWNER owner}: a quote group, a session, or both. An owner invalidates
  * its orders in all markets in O(log n). Like an expired order, an invalidated one cannot trade or change, and counts in its
@@ -70,7 +72,11 @@ public final class OwnedOrders {
     /** Stores the group's quotes on one side that are neither voided nor invalidated, by order id, and returns their count. */
     public int listQuotes(long group, long position, int marketId, int side, long[] quotes) {
         long owner = packGroupOwner(QuoteGroupRecord.KEY.get(group), QuoteGroupRecord.GENERATION.get(group));
-        int count = ordersByOwner.listValues(owner, packQuoteKey(marketId, side, PositionRecord.getVoidOrderId(position, side)), packQuoteKey(marketId, side + 1, 0), quotes);
+        int count = ordersByOwner.listValues(
+                owner,
+                packQuoteKey(marketId, side, PositionRecord.getVoidOrderId(position, side)),
+                packQuoteKey(marketId, side + 1, 0),
+                quotes);
         for (int i = 0; i < count; i++) {
             quotes[i] = knownOrders.table.getRecord((int) quotes[i]);
             OrderRecord.prefetchBothLines(quotes[i]);
@@ -97,7 +103,8 @@ public final class OwnedOrders {
         return OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)
                 && (isInvalidatedByGroup(order)
                         || OrderRecord.ORDER_ID.get(order)
-                                <= SessionRecord.INVALIDATED_ORDER_ID.get(sessions.getSessionOrZero(getSessionId(order))));
+                                <= SessionRecord.INVALIDATED_ORDER_ID.get(
+                                        sessions.getSessionOrZero(getSessionId(order))));
     }
 
     private boolean isInvalidatedByGroup(long order) {
@@ -204,7 +211,8 @@ public final class OwnedOrders {
     }
 
     private static long getQuoteKey(long order) {
-        return packQuoteKey(OrderRecord.MARKET_ID.get(order), OrderRecord.getSide(order), OrderRecord.ORDER_ID.get(order));
+        return packQuoteKey(
+                OrderRecord.MARKET_ID.get(order), OrderRecord.getSide(order), OrderRecord.ORDER_ID.get(order));
     }
 
     private static long packQuoteKey(int marketId, int side, long orderId) {

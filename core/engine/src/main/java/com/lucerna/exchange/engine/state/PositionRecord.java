@@ -59,9 +59,9 @@ public final class PositionRecord {
     public static final Field.Uint48 RANKING_NUMBER = LAYOUT.addUint48("rankingNumber");
 
     /** Whether the armed dead-man timer spares the orders with a trigger. */
-public static final Field.Uint8 SPARES_STOPS = LAYOUT.addUint8("sparesStops");
+    public static final Field.Uint8 SPARES_STOPS = LAYOUT.addUint8("sparesStops");
 
-public static final RecordCodec CODEC = new RecordCodec(List.of(
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ACCOUNT_ID,
                     MARKET_ID,
                     LOTS,
@@ -74,7 +74,9 @@ public static final RecordCodec CODEC = new RecordCodec(List.of(
                     RANKING_NUMBER,
                     RANKING_SCORE,
                     DEAD_MAN_DEADLINE_MS,
-                    STEP_STATE, SPARES_STOPS)).introduceFields(RulesVersion.V5, SPARES_STOPS)
+                    STEP_STATE,
+                    SPARES_STOPS))
+            .introduceFields(RulesVersion.V5, SPARES_STOPS)
             .introduceFields(RulesVersion.V4, STEP_STATE);
 
     private PositionRecord() {}

@@ -2,8 +2,9 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
-import java.util.List;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
+
 /** One of an account's quote groups. It exists exactly while it has an open quote or protection. */
 public final class QuoteGroupRecord {
     public static final Layout LAYOUT = new Layout("quote group", 128);
@@ -33,8 +34,17 @@ public final class QuoteGroupRecord {
     /** Derived; voided and invalidated quotes count. */
     static final Field.Int32 QUOTE_COUNT = LAYOUT.addInt32("quoteCount");
 
-    public static final RecordCodec CODEC = new RecordCodec(List.of(KEY, GENERATION, WINDOW_MS, FREEZE_MS, MAX_NOTIONAL,
-            MAX_NET_NOTIONAL, WINDOW_END_MS, NOTIONAL, NET_NOTIONAL, FROZEN_UNTIL_MS));
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+            KEY,
+            GENERATION,
+            WINDOW_MS,
+            FREEZE_MS,
+            MAX_NOTIONAL,
+            MAX_NET_NOTIONAL,
+            WINDOW_END_MS,
+            NOTIONAL,
+            NET_NOTIONAL,
+            FROZEN_UNTIL_MS));
 
     private QuoteGroupRecord() {}
 }

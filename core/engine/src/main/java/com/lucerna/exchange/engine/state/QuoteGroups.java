@@ -1,9 +1,10 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.protocol.QuoteLimits;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.QuoteLimits;
+
 /** The quote groups of all accounts, and the arithmetic of their protection. Times are steady time. */
 public final class QuoteGroups {
     /** Exceeds every limit, so a sum can saturate here. */

@@ -33,15 +33,13 @@ public final class SessionRecord {
     static final Field.Uint8 END_RESULT_SLOT = LAYOUT.addUint8("endResultSlot");
 
     /** Whether cancel-on-disconnect covers only the orders that the session owns. */
-public static final Field.Uint8 HAS_SESSION_SCOPE = LAYOUT.addUint8("hasSessionScope");
+    public static final Field.Uint8 HAS_SESSION_SCOPE = LAYOUT.addUint8("hasSessionScope");
 
-/** Whether cancel-on-disconnect spares the orders with a trigger. */
-public static final Field.Uint8 SPARES_STOPS = LAYOUT.addUint8("sparesStops");
+    /** Whether cancel-on-disconnect spares the orders with a trigger. */
+    public static final Field.Uint8 SPARES_STOPS = LAYOUT.addUint8("sparesStops");
 
-/** Derived: the block in which the last search for a stored result ended, or 0. */
+    /** Derived: the block in which the last search for a stored result ended, or 0. */
     static final Field.Int32 RESULT_HINT = LAYOUT.addInt32("resultHint");
-
-    
 
     public static final Field.Int64 CONNECTION_NUMBER = LAYOUT.addInt64("connectionNumber");
     public static final Field.Int64 LOGIN_ID = LAYOUT.addInt64("loginId");
@@ -53,10 +51,10 @@ public static final Field.Uint8 SPARES_STOPS = LAYOUT.addUint8("sparesStops");
     public static final Field.Int64 SUPERSEDED_ORDER_ID = LAYOUT.addInt64("supersededOrderId");
 
     /** The id up to which the session's {@link OwnedOrders} are invalidated. */
-static final Field.Int64 INVALIDATED_ORDER_ID = LAYOUT.addInt64("invalidatedOrderId");
+    static final Field.Int64 INVALIDATED_ORDER_ID = LAYOUT.addInt64("invalidatedOrderId");
 
-public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
-public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
+    public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
+    public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
     /** What an {@link LegacyClockStep} has done to the armed timer. It is 0 outside one. */
     static final Field.Uint8 STEP_STATE = LAYOUT.addUint8("stepState");
@@ -80,13 +78,19 @@ public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed")
                     CONFIRMED_SEQUENCE,
                     STEP_STATE,
                     SUPERSEDED_TIME_MS,
-                    SUPERSEDED_ORDER_ID, HAS_SESSION_SCOPE, SPARES_STOPS, INVALIDATED_ORDER_ID)).introduceFields(RulesVersion.V5, HAS_SESSION_SCOPE, SPARES_STOPS, INVALIDATED_ORDER_ID)
+                    SUPERSEDED_ORDER_ID,
+                    HAS_SESSION_SCOPE,
+                    SPARES_STOPS,
+                    INVALIDATED_ORDER_ID))
+            .introduceFields(RulesVersion.V5, HAS_SESSION_SCOPE, SPARES_STOPS, INVALIDATED_ORDER_ID)
             .introduceFields(RulesVersion.V4, STEP_STATE, SUPERSEDED_TIME_MS, SUPERSEDED_ORDER_ID);
 
     private SessionRecord() {}
 
-/** Returns the id of the session if it becomes an owner of a new order, and otherwise 0. */
-public static int getOwnerId(long session, boolean hasTrigger) {
-return HAS_SESSION_SCOPE.get(session) == 0 || (hasTrigger && SPARES_STOPS.get(session) != 0) ? 0 : SESSION_ID.get(session);
-}
+    /** Returns the id of the session if it becomes an owner of a new order, and otherwise 0. */
+    public static int getOwnerId(long session, boolean hasTrigger) {
+        return HAS_SESSION_SCOPE.get(session) == 0 || (hasTrigger && SPARES_STOPS.get(session) != 0)
+                ? 0
+                : SESSION_ID.get(session);
+    }
 }

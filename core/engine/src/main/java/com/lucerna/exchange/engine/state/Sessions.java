@@ -19,7 +19,8 @@ public final class Sessions {
     private final SortedIndex connectedIds;
 
     private final long sessionsAddress;
-    private int keyCount; private int scopedSessionCount;
+    private int keyCount;
+    private int scopedSessionCount;
 
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
@@ -144,20 +145,23 @@ public final class Sessions {
         }
     }
 
-public void setDisconnectScope(long session, boolean hasSessionScope, boolean sparesStops) {
-table.prepareWrite(session);
-scopedSessionCount += (hasSessionScope || sparesStops ? 1 : 0) - (SessionRecord.HAS_SESSION_SCOPE.get(session) | SessionRecord.SPARES_STOPS.get(session));
-SessionRecord.HAS_SESSION_SCOPE.set(session, hasSessionScope ? 1 : 0);
-SessionRecord.SPARES_STOPS.set(session, sparesStops ? 1 : 0);
-}
+    public void setDisconnectScope(long session, boolean hasSessionScope, boolean sparesStops) {
+        table.prepareWrite(session);
+        scopedSessionCount += (hasSessionScope || sparesStops ? 1 : 0)
+                - (SessionRecord.HAS_SESSION_SCOPE.get(session) | SessionRecord.SPARES_STOPS.get(session));
+        SessionRecord.HAS_SESSION_SCOPE.set(session, hasSessionScope ? 1 : 0);
+        SessionRecord.SPARES_STOPS.set(session, sparesStops ? 1 : 0);
+    }
 
-boolean hasDisconnectScopes() { return scopedSessionCount != 0; }
+    boolean hasDisconnectScopes() {
+        return scopedSessionCount != 0;
+    }
 
-/** For a return to rules version 4, when no session owns an order. */
-void clearInvalidations() {
-for (int sessionId = 1; sessionId <= getSessionCount(); sessionId++) {
-table.prepareWrite(table.getRecord(sessionId));
-SessionRecord.INVALIDATED_ORDER_ID.set(table.getRecord(sessionId), 0);
-}
-}
+    /** For a return to rules version 4, when no session owns an order. */
+    void clearInvalidations() {
+        for (int sessionId = 1; sessionId <= getSessionCount(); sessionId++) {
+            table.prepareWrite(table.getRecord(sessionId));
+            SessionRecord.INVALIDATED_ORDER_ID.set(table.getRecord(sessionId), 0);
+        }
+    }
 }

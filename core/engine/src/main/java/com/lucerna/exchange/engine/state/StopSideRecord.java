@@ -2,8 +2,9 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
-import java.util.List;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
+
 /** The open orders with a trigger on one side of a position. The record exists exactly while there is one. */
 public final class StopSideRecord {
     public static final Layout LAYOUT = new Layout("stop side", 64);

@@ -1,10 +1,12 @@
 package com.lucerna.exchange.engine.state;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
-import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+
 /** The sums with which a mass cancel spares the orders that have a trigger, without visiting them. */
 public final class StopSides {
     public final Table table;
@@ -13,18 +15,19 @@ public final class StopSides {
     private final Table nodes;
     private final SortedIndex sideByKey;
 
-/** The key is (key of the side, order id). */
-private final SortedIndex ordersBySide;
-
+    /** The key is (key of the side, order id). */
+    private final SortedIndex ordersBySide;
 
     /** The records with a {@link StopSideRecord#FIRST_SPARED_ID}, by key. */
-final SortedIndex sparingSides;
+    final SortedIndex sparingSides;
 
     StopSides(Store store, KnownOrders knownOrders) {
         this.knownOrders = knownOrders;
         table = new Table(store, StopSideRecord.LAYOUT, EngineLimits.MAX_OPEN_ORDERS);
         nodes = SortedIndex.createNodeTable(store, 3 * EngineLimits.MAX_OPEN_ORDERS);
-        sideByKey = new SortedIndex(nodes); ordersBySide = new SortedIndex(nodes); sparingSides = new SortedIndex(nodes);
+        sideByKey = new SortedIndex(nodes);
+        ordersBySide = new SortedIndex(nodes);
+        sparingSides = new SortedIndex(nodes);
     }
 
     /** Returns the side's record, which is the all-zero record if it has no stop. */
@@ -53,7 +56,11 @@ final SortedIndex sparingSides;
     public void setFirstSparedId(long stops, long orderId) {
         long oldId = StopSideRecord.FIRST_SPARED_ID.get(stops);
         if (orderId != oldId) {
-            if (oldId == 0) { sparingSides.addEntry(StopSideRecord.KEY.get(stops), 0, table.getIndex(stops)); } else if (orderId == 0) { sparingSides.removeEntry(StopSideRecord.KEY.get(stops), 0); }
+            if (oldId == 0) {
+                sparingSides.addEntry(StopSideRecord.KEY.get(stops), 0, table.getIndex(stops));
+            } else if (orderId == 0) {
+                sparingSides.removeEntry(StopSideRecord.KEY.get(stops), 0);
+            }
             table.prepareWrite(stops);
             StopSideRecord.FIRST_SPARED_ID.set(stops, orderId);
         }
@@ -66,14 +73,17 @@ final SortedIndex sparingSides;
     }
 
     /** Returns the side's first stop above {@code orderId} for which {@link #isSpared} holds, or no record. */
-long findSparedOrderAfter(long stops, long orderId) {
-long firstSparedId = StopSideRecord.FIRST_SPARED_ID.get(stops);
-long key = StopSideRecord.KEY.get(stops);
-long node = firstSparedId == 0 ? NO_RECORD : ordersBySide.findHigherNode(key, Math.max(orderId, firstSparedId - 1));
-return node != NO_RECORD && SortedIndex.getMajor(node) == key ? knownOrders.table.getRecord(SortedIndex.getValue(node)) : NO_RECORD;
-}
+    long findSparedOrderAfter(long stops, long orderId) {
+        long firstSparedId = StopSideRecord.FIRST_SPARED_ID.get(stops);
+        long key = StopSideRecord.KEY.get(stops);
+        long node =
+                firstSparedId == 0 ? NO_RECORD : ordersBySide.findHigherNode(key, Math.max(orderId, firstSparedId - 1));
+        return node != NO_RECORD && SortedIndex.getMajor(node) == key
+                ? knownOrders.table.getRecord(SortedIndex.getValue(node))
+                : NO_RECORD;
+    }
 
-/** Empties the sums of a side whose stops are voided. */
+    /** Empties the sums of a side whose stops are voided. */
     static void clearSums(long stops) {
         if (StopSideRecord.ORDER_COUNT.get(stops) != 0) {
             StopSideRecord.ACTIVE_COUNT.set(stops, 0);
@@ -85,7 +95,9 @@ return node != NO_RECORD && SortedIndex.getMajor(node) == key ? knownOrders.tabl
     /** Returns the record that counts the order from now on. */
     long addOrder(long order, long position) {
         long stops = claimSide(computeKey(position, OrderRecord.getSide(order)));
-        StopSideRecord.ORDER_COUNT.add(stops, 1); ordersBySide.addEntry(StopSideRecord.KEY.get(stops), OrderRecord.ORDER_ID.get(order), knownOrders.table.getIndex(order));
+        StopSideRecord.ORDER_COUNT.add(stops, 1);
+        ordersBySide.addEntry(
+                StopSideRecord.KEY.get(stops), OrderRecord.ORDER_ID.get(order), knownOrders.table.getIndex(order));
         OrderExtensionRecord.STOP_SIDE.set(knownOrders.getExtension(order), table.getIndex(stops));
         return stops;
     }
@@ -93,7 +105,8 @@ return node != NO_RECORD && SortedIndex.getMajor(node) == key ? knownOrders.tabl
     /** Must precede the removal of a stop from the list of its side. */
     void removeOrder(long order, long stops, boolean isVoided) {
         OrderExtensionRecord.STOP_SIDE.set(knownOrders.getExtension(order), NO_INDEX);
-        StopSideRecord.ORDER_COUNT.add(stops, -1); ordersBySide.removeEntry(StopSideRecord.KEY.get(stops), OrderRecord.ORDER_ID.get(order));
+        StopSideRecord.ORDER_COUNT.add(stops, -1);
+        ordersBySide.removeEntry(StopSideRecord.KEY.get(stops), OrderRecord.ORDER_ID.get(order));
         StopSideRecord.ACTIVE_COUNT.add(stops, isVoided ? 0 : -1);
         if (StopSideRecord.LAST_SKIPPED.get(stops) == knownOrders.table.getIndex(order)) {
             StopSideRecord.LAST_SKIPPED.set(stops, OrderRecord.ACCOUNT_PREVIOUS.get(order));
@@ -104,8 +117,6 @@ return node != NO_RECORD && SortedIndex.getMajor(node) == key ? knownOrders.tabl
             table.freeRecord(stops);
         }
     }
-
-    
 
     long getLiveBytes() {
         return table.getLiveBytes() + nodes.getLiveBytes();

@@ -13,7 +13,8 @@ public final class Timers {
     private final Table positions;
     private final Table sessions;
     private final SortedIndex ownerByDeadline;
-    private int deadManCount; private int sparingSwitchCount;
+    private int deadManCount;
+    private int sparingSwitchCount;
 
     Timers(Table positions, Table sessions, Table treeNodes) {
         this.positions = positions;
@@ -92,12 +93,14 @@ public final class Timers {
         return DISCONNECT_KEY_BIT | SessionRecord.SESSION_ID.get(session);
     }
 
-/** {@code sparesStops} must be false while the position's dead-man timer is not armed. */
-public void setSparesStops(long position, boolean sparesStops) {
-positions.prepareWrite(position);
-sparingSwitchCount += (sparesStops ? 1 : 0) - PositionRecord.SPARES_STOPS.get(position);
-PositionRecord.SPARES_STOPS.set(position, sparesStops ? 1 : 0);
-}
+    /** {@code sparesStops} must be false while the position's dead-man timer is not armed. */
+    public void setSparesStops(long position, boolean sparesStops) {
+        positions.prepareWrite(position);
+        sparingSwitchCount += (sparesStops ? 1 : 0) - PositionRecord.SPARES_STOPS.get(position);
+        PositionRecord.SPARES_STOPS.set(position, sparesStops ? 1 : 0);
+    }
 
-boolean hasSparingSwitches() { return sparingSwitchCount != 0; }
+    boolean hasSparingSwitches() {
+        return sparingSwitchCount != 0;
+    }
 }

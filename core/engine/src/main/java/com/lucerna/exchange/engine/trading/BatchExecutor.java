@@ -83,7 +83,8 @@ public final class BatchExecutor {
         CommandDispatcher dispatcher = new CommandDispatcher(
                 state,
                 context.input,
-                context.orders, context.quotes,
+                context.orders,
+                context.quotes,
                 massCancels,
                 context.ledger,
                 oracle,

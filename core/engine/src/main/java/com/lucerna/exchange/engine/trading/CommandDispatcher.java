@@ -1,14 +1,5 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.protocol.sbe.DisconnectScope;
-import com.lucerna.exchange.protocol.sbe.Flag;
-import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
-import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
-import com.lucerna.exchange.engine.trading.order.QuoteCommands;
-import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
-import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
-import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
-import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
@@ -16,6 +7,7 @@ import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.order.MassCancels;
 import com.lucerna.exchange.engine.trading.order.OrderCommands;
+import com.lucerna.exchange.engine.trading.order.QuoteCommands;
 import com.lucerna.exchange.engine.trading.order.Triggers;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
@@ -27,12 +19,20 @@ import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectScope;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import java.util.Arrays;
@@ -49,7 +49,8 @@ final class CommandDispatcher {
 
     private final ExchangeState state;
     private final InputBuffer input;
-    private final OrderCommands orders; private final QuoteCommands quotes;
+    private final OrderCommands orders;
+    private final QuoteCommands quotes;
     private final MassCancels massCancels;
     private final Ledger ledger;
     private final PriceOracle oracle;
@@ -58,10 +59,10 @@ final class CommandDispatcher {
     private final ListenKeys listenKeys;
     private final CommandResult result;
     private final MassQuoteDecoder massQuote = new MassQuoteDecoder();
-private final SetQuoteProtectionDecoder protection = new SetQuoteProtectionDecoder();
-private final ResetQuoteProtectionDecoder protectionReset = new ResetQuoteProtectionDecoder();
-private final SetDisconnectScopeDecoder disconnectScope = new SetDisconnectScopeDecoder();
-private final MassCancelDecoder massCancel = new MassCancelDecoder();
+    private final SetQuoteProtectionDecoder protection = new SetQuoteProtectionDecoder();
+    private final ResetQuoteProtectionDecoder protectionReset = new ResetQuoteProtectionDecoder();
+    private final SetDisconnectScopeDecoder disconnectScope = new SetDisconnectScopeDecoder();
+    private final MassCancelDecoder massCancel = new MassCancelDecoder();
     private final SetDeadManSwitchDecoder deadManSwitch = new SetDeadManSwitchDecoder();
     private final UpdateListenKeyDecoder listenKeyUpdate = new UpdateListenKeyDecoder();
     private final WithdrawDecoder withdraw = new WithdrawDecoder();
@@ -70,7 +71,8 @@ private final MassCancelDecoder massCancel = new MassCancelDecoder();
     CommandDispatcher(
             ExchangeState state,
             InputBuffer input,
-            OrderCommands orders, QuoteCommands quotes,
+            OrderCommands orders,
+            QuoteCommands quotes,
             MassCancels massCancels,
             Ledger ledger,
             PriceOracle oracle,
@@ -79,7 +81,8 @@ private final MassCancelDecoder massCancel = new MassCancelDecoder();
             ListenKeys listenKeys,
             CommandResult result) {
         this.state = state;
-        this.orders = orders; this.quotes = quotes;
+        this.orders = orders;
+        this.quotes = quotes;
         this.massCancels = massCancels;
         this.ledger = ledger;
         this.oracle = oracle;
@@ -102,9 +105,12 @@ private final MassCancelDecoder massCancel = new MassCancelDecoder();
         };
         handlers[PlaceConditionalOrderDecoder.TEMPLATE_ID] = handlers[PlaceOrderDecoder.TEMPLATE_ID];
         handlers[MassQuoteDecoder.TEMPLATE_ID] = new Handler() {
-@Override ResultCode executeCommand(long session, int accountId, long message) {
-return quotes.replaceQuotes(session, accountId, input.wrapDecoder(massQuote, message)); } };
-handlers[CancelOrderDecoder.TEMPLATE_ID] = new Handler() {
+            @Override
+            ResultCode executeCommand(long session, int accountId, long message) {
+                return quotes.replaceQuotes(session, accountId, input.wrapDecoder(massQuote, message));
+            }
+        };
+        handlers[CancelOrderDecoder.TEMPLATE_ID] = new Handler() {
             @Override
             ResultCode executeCommand(long session, int accountId, long message) {
                 return orders.cancelOrder(accountId, message);
@@ -139,17 +145,27 @@ handlers[CancelOrderDecoder.TEMPLATE_ID] = new Handler() {
             case MassCancelDecoder.TEMPLATE_ID ->
                 massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message), /* sparesStops= */ false);
             case SetDeadManSwitchDecoder.TEMPLATE_ID ->
-                massCancels.setDeadManSwitch(accountId, input.wrapDecoder(deadManSwitch, message), /* sparesStops= */ false);
-// These two messages have the fields of the two above.
-case MassCancelSparingStopsDecoder.TEMPLATE_ID -> massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message), /* sparesStops= */ true);
-case SetDeadManSwitchSparingStopsDecoder.TEMPLATE_ID -> massCancels.setDeadManSwitch(accountId, input.wrapDecoder(deadManSwitch, message), /* sparesStops= */ true);
-case SetDisconnectScopeDecoder.TEMPLATE_ID -> {
-input.wrapDecoder(disconnectScope, message);
-state.sessions.setDisconnectScope(session, disconnectScope.scope() == DisconnectScope.SESSION, disconnectScope.sparesStops() == Flag.YES);
-yield ResultCode.OK;
-}
-case SetQuoteProtectionDecoder.TEMPLATE_ID -> quotes.setProtection(accountId, input.wrapDecoder(protection, message));
-case ResetQuoteProtectionDecoder.TEMPLATE_ID -> quotes.resetProtection(accountId, input.wrapDecoder(protectionReset, message).groupId());
+                massCancels.setDeadManSwitch(
+                        accountId, input.wrapDecoder(deadManSwitch, message), /* sparesStops= */ false);
+            // These two messages have the fields of the two above.
+            case MassCancelSparingStopsDecoder.TEMPLATE_ID ->
+                massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message), /* sparesStops= */ true);
+            case SetDeadManSwitchSparingStopsDecoder.TEMPLATE_ID ->
+                massCancels.setDeadManSwitch(
+                        accountId, input.wrapDecoder(deadManSwitch, message), /* sparesStops= */ true);
+            case SetDisconnectScopeDecoder.TEMPLATE_ID -> {
+                input.wrapDecoder(disconnectScope, message);
+                state.sessions.setDisconnectScope(
+                        session,
+                        disconnectScope.scope() == DisconnectScope.SESSION,
+                        disconnectScope.sparesStops() == Flag.YES);
+                yield ResultCode.OK;
+            }
+            case SetQuoteProtectionDecoder.TEMPLATE_ID ->
+                quotes.setProtection(accountId, input.wrapDecoder(protection, message));
+            case ResetQuoteProtectionDecoder.TEMPLATE_ID ->
+                quotes.resetProtection(
+                        accountId, input.wrapDecoder(protectionReset, message).groupId());
             case WithdrawDecoder.TEMPLATE_ID ->
                 ledger.withdrawCash(
                         state.accounts.getAccount(accountId),

@@ -123,15 +123,16 @@ final class Connections {
         }
         long lastOrderId = SessionRecord.SUPERSEDED_ORDER_ID.get(session);
         sessions.setSupersession(session, 0, 0);
-if (SessionRecord.HAS_SESSION_SCOPE.get(session) != 0) {
-state.ownedOrders.invalidateOrders(session, lastOrderId);
-return;
-}
-boolean sparesStops = SessionRecord.SPARES_STOPS.get(session) != 0;
-for (Market market : state.markets.getListedMarkets()) {
+        if (SessionRecord.HAS_SESSION_SCOPE.get(session) != 0) {
+            state.ownedOrders.invalidateOrders(session, lastOrderId);
+            return;
+        }
+        boolean sparesStops = SessionRecord.SPARES_STOPS.get(session) != 0;
+        for (Market market : state.markets.getListedMarkets()) {
             long position = state.accounts.getPosition(SessionRecord.ACCOUNT_ID.get(session), market.id);
             state.openOrders.voidOrdersUpTo(position, Sides.BUY, OrderReason.DISCONNECT, lastOrderId, sparesStops);
-            state.openOrders.voidOrdersUpTo(position, Sides.SELL, OrderReason.DISCONNECT, lastOrderId, sparesStops); }
+            state.openOrders.voidOrdersUpTo(position, Sides.SELL, OrderReason.DISCONNECT, lastOrderId, sparesStops);
+        }
     }
 
     /**

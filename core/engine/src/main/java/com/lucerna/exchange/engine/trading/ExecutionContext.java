@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.trading.order.QuoteCommands;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.trading.account.GainHold;
@@ -10,6 +9,7 @@ import com.lucerna.exchange.engine.trading.order.EntryChecks;
 import com.lucerna.exchange.engine.trading.order.Matcher;
 import com.lucerna.exchange.engine.trading.order.OrderCommands;
 import com.lucerna.exchange.engine.trading.order.OrderRemover;
+import com.lucerna.exchange.engine.trading.order.QuoteCommands;
 import com.lucerna.exchange.engine.trading.order.StepBudget;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
@@ -32,7 +32,8 @@ final class ExecutionContext {
     final OrderRemover remover;
     final Matcher matcher;
     final EntryChecks entryChecks;
-    final OrderCommands orders; final QuoteCommands quotes;
+    final OrderCommands orders;
+    final QuoteCommands quotes;
 
     ExecutionContext(ExchangeState state) {
         counters = new ExecutionCounters(state);
@@ -47,6 +48,7 @@ final class ExecutionContext {
         remover = new OrderRemover(state, events, result);
         matcher = new Matcher(state, margin, ledger, remover, events, result, stepBudget);
         entryChecks = new EntryChecks(state, margin, result, stepBudget);
-        orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result, counters); quotes = new QuoteCommands(state, margin, orders, matcher, remover, result, stepBudget, counters);
+        orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result, counters);
+        quotes = new QuoteCommands(state, margin, orders, matcher, remover, result, stepBudget, counters);
     }
 }

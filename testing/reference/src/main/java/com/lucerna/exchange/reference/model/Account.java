@@ -18,7 +18,8 @@ final class Account {
     final int id;
     final NavigableMap<Integer, Position> positions = new TreeMap<>();
     final NavigableMap<Long, Order> openOrders = new TreeMap<>();
-    final Map<String, Order> ordersByClientId = new TreeMap<>(); private final Map<Integer, QuoteGroup> quoteGroups = new TreeMap<>();
+    final Map<String, Order> ordersByClientId = new TreeMap<>();
+    private final Map<Integer, QuoteGroup> quoteGroups = new TreeMap<>();
 
     /** The codes of the rejected web orders that are still kept, by {@link Order#listTerms()}. */
     final Map<List<Object>, ResultCode> rejectionsByTerms = new HashMap<>();
@@ -40,9 +41,12 @@ final class Account {
         return positions.computeIfAbsent(market.id, _ -> new Position(market));
     }
 
-    QuoteGroup getQuoteGroup(int groupId) { Rejection.require(groupId < 16, ResultCode.INVALID_PARAMETER); return quoteGroups.computeIfAbsent(groupId, QuoteGroup::new); }
+    QuoteGroup getQuoteGroup(int groupId) {
+        Rejection.require(groupId < 16, ResultCode.INVALID_PARAMETER);
+        return quoteGroups.computeIfAbsent(groupId, QuoteGroup::new);
+    }
 
-List<Position> getNonzeroPositions() {
+    List<Position> getNonzeroPositions() {
         return positions.values().stream()
                 .filter(position -> position.lots != 0)
                 .toList();
@@ -143,8 +147,14 @@ List<Position> getNonzeroPositions() {
         return positions.values().stream().mapToLong(term).reduce(0, Math::addExact);
     }
 
-boolean usesQuotesOrCancelScopes() {
-return quoteGroups.values().stream().anyMatch(group -> !group.protection.equals(QuoteGroup.NO_PROTECTION))
-|| openOrders.values().stream().anyMatch(order -> order.quoteGroup != null || order.sessionId != 0 || order.id <= getPosition(order.market).sparedOrderIds.getOrDefault(order.side, 0L));
-}
+    boolean usesQuotesOrCancelScopes() {
+        return quoteGroups.values().stream().anyMatch(group -> !group.protection.equals(QuoteGroup.NO_PROTECTION))
+                || openOrders.values().stream()
+                        .anyMatch(order -> order.quoteGroup != null
+                                || order.sessionId != 0
+                                || order.id
+                                        <= getPosition(order.market)
+                                                .sparedOrderIds
+                                                .getOrDefault(order.side, 0L));
+    }
 }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.HashMap;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 
 import com.lucerna.exchange.engine.RulesVersion;
@@ -12,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -191,7 +191,8 @@ final class Matching {
 
     /** Returns whether the order has lapsed even if an unconfirmed step is wrong. */
     boolean isRemovable(Order order) {
-        return !order.isActive() || order.isExpired(Math.max(state.earliestMs, state.latestMs - state.getUncertaintyMs()));
+        return !order.isActive()
+                || order.isExpired(Math.max(state.earliestMs, state.latestMs - state.getUncertaintyMs()));
     }
 
     /** Returns whether meeting {@code maker} counts as a step. */
@@ -239,8 +240,7 @@ final class Matching {
         return false;
     }
 
-    void finishOrder(
-            Order order, @Nullable OrderReason stopReason, OrderReason restReason, long listedPriceTicks) {
+    void finishOrder(Order order, @Nullable OrderReason stopReason, OrderReason restReason, long listedPriceTicks) {
         if (stopReason == null && order.getRemainingLots() > 0 && order.canRest()) {
             order.status = OrderStatus.OPEN;
             events.emitBookEvent(order, BookAction.ADD, order.priceTicks);
@@ -263,17 +263,23 @@ final class Matching {
     /** Runs the steps on copies of the accounts. */
     DryRun simulateOrder(Order order, long priceTicks, long quantityLots) {
         Map<Integer, Account> makerCopies = new TreeMap<>();
-        Map<QuoteGroup, QuoteGroup> groupCopies = new HashMap<>(); Account takerCopy = order.account;
+        Map<QuoteGroup, QuoteGroup> groupCopies = new HashMap<>();
+        Account takerCopy = order.account;
         long remainingLots = quantityLots;
         int stepCount = 0;
         for (Order maker : order.market
                 .findReachedOrders(order.side, priceTicks)
                 .filter(this::isStep)
                 .toList()) {
-            long makerLots = maker.getRemainingLots(); QuoteGroup groupCopy = maker.quoteGroup == null ? new QuoteGroup(0) : groupCopies.computeIfAbsent(maker.quoteGroup, QuoteGroup::createCopy);
+            long makerLots = maker.getRemainingLots();
+            QuoteGroup groupCopy = maker.quoteGroup == null
+                    ? new QuoteGroup(0)
+                    : groupCopies.computeIfAbsent(maker.quoteGroup, QuoteGroup::createCopy);
             while (makerLots > 0 && remainingLots > 0) {
                 Account makerCopy = makerCopies.getOrDefault(maker.account.id, maker.account);
-                Step step = groupCopy.isFrozen(state.steadyMs) ? Step.createRemoval(OrderReason.QUOTE_PROTECTION) : planStep(order, takerCopy, remainingLots, maker, makerCopy, makerLots);
+                Step step = groupCopy.isFrozen(state.steadyMs)
+                        ? Step.createRemoval(OrderReason.QUOTE_PROTECTION)
+                        : planStep(order, takerCopy, remainingLots, maker, makerCopy, makerLots);
                 OrderReason stopReason =
                         ++stepCount > computeStepLimit(order.account) ? OrderReason.MATCH_LIMIT : step.stopReason();
                 if (stopReason != null) {
@@ -289,7 +295,8 @@ final class Matching {
                                 order.market, maker.side, maker.priceTicks, lots, computeMakerFee(maker, lots, false)));
                 takerCopy = takerCopy.simulateFill(
                         order.market, order.side, maker.priceTicks, lots, computeTakerFee(maker, lots));
-                groupCopy.recordFill(maker, lots, state.steadyMs); makerLots -= lots;
+                groupCopy.recordFill(maker, lots, state.steadyMs);
+                makerLots -= lots;
                 remainingLots -= lots;
             }
         }
@@ -426,18 +433,23 @@ final class Matching {
         } else {
             events.emitOrderEvent(maker, OrderReason.TRADED);
         }
-        ledger.applyFill(takerFill); protectQuotes(maker, lots); }
+        ledger.applyFill(takerFill);
+        protectQuotes(maker, lots);
+    }
 
-private void protectQuotes(Order maker, long lots) {
-QuoteGroup group = maker.quoteGroup;
-if (group == null) { return; }
-group.recordFill(maker, lots, state.steadyMs);
-for (Order order : maker.account.openOrders.values()) {
-if (group.isFrozen(state.steadyMs) && group.equals(order.quoteGroup) && !order.isInvalidatedByGroup) {
-order.isInvalidatedByGroup = true; order.invalidatingFillNumber = state.fillCount;
-}
-}
-}
+    private void protectQuotes(Order maker, long lots) {
+        QuoteGroup group = maker.quoteGroup;
+        if (group == null) {
+            return;
+        }
+        group.recordFill(maker, lots, state.steadyMs);
+        for (Order order : maker.account.openOrders.values()) {
+            if (group.isFrozen(state.steadyMs) && group.equals(order.quoteGroup) && !order.isInvalidatedByGroup) {
+                order.isInvalidatedByGroup = true;
+                order.invalidatingFillNumber = state.fillCount;
+            }
+        }
+    }
 
     private static void recordFill(Order order, long priceTicks, long lots) {
         order.filledLots += lots;

@@ -1,12 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
-import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
-import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
-import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
-import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
-import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
-import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
@@ -28,22 +21,29 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
@@ -96,7 +96,14 @@ final class MessageValidator {
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
         if (decoder instanceof SteadyTimeInputDecoder
-                || decoder instanceof AbsenceInputDecoder || decoder instanceof MassQuoteDecoder || decoder instanceof SetQuoteProtectionDecoder || decoder instanceof ResetQuoteProtectionDecoder || decoder instanceof QuoteGroupQueryDecoder || decoder instanceof SetDisconnectScopeDecoder || decoder instanceof MassCancelSparingStopsDecoder || decoder instanceof SetDeadManSwitchSparingStopsDecoder
+                || decoder instanceof AbsenceInputDecoder
+                || decoder instanceof MassQuoteDecoder
+                || decoder instanceof SetQuoteProtectionDecoder
+                || decoder instanceof ResetQuoteProtectionDecoder
+                || decoder instanceof QuoteGroupQueryDecoder
+                || decoder instanceof SetDisconnectScopeDecoder
+                || decoder instanceof MassCancelSparingStopsDecoder
+                || decoder instanceof SetDeadManSwitchSparingStopsDecoder
                 || decoder instanceof SetInsuranceCapDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();
         }
@@ -153,11 +160,13 @@ final class MessageValidator {
             case ReportPricesDecoder _ ->
                 measureGroup(buffer, offset, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
             case MassQuoteDecoder _ -> {
-int bidBytes = measureGroup(buffer, offset, MassQuoteDecoder.BidsDecoder.sbeBlockLength());
-int askBytes = bidBytes < 0 ? -1 : measureGroup(buffer, offset + bidBytes, MassQuoteDecoder.AsksDecoder.sbeBlockLength());
-yield askBytes < 0 ? -1 : bidBytes + askBytes;
-}
-case SetMarketDecoder _ -> measureGroup(buffer, offset, SetMarketDecoder.TiersDecoder.sbeBlockLength());
+                int bidBytes = measureGroup(buffer, offset, MassQuoteDecoder.BidsDecoder.sbeBlockLength());
+                int askBytes = bidBytes < 0
+                        ? -1
+                        : measureGroup(buffer, offset + bidBytes, MassQuoteDecoder.AsksDecoder.sbeBlockLength());
+                yield askBytes < 0 ? -1 : bidBytes + askBytes;
+            }
+            case SetMarketDecoder _ -> measureGroup(buffer, offset, SetMarketDecoder.TiersDecoder.sbeBlockLength());
             default -> 0;
         };
     }
@@ -186,9 +195,11 @@ case SetMarketDecoder _ -> measureGroup(buffer, offset, SetMarketDecoder.TiersDe
                 areDefined(command.requiresTrigger().value());
             case AmendMatchingOrderDecoder command -> areDefined(command.side().value());
             case UpdateListenKeyDecoder command -> areDefined(command.action().value());
-            case MassCancelSparingStopsDecoder command -> areDefined(command.side().value());
-case SetDisconnectScopeDecoder command -> areDefined(command.scope().value(), command.sparesStops().value());
-case MassCancelDecoder command -> areDefined(command.side().value());
+            case MassCancelSparingStopsDecoder command ->
+                areDefined(command.side().value());
+            case SetDisconnectScopeDecoder command ->
+                areDefined(command.scope().value(), command.sparesStops().value());
+            case MassCancelDecoder command -> areDefined(command.side().value());
             case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
             case SetMarketModeDecoder command ->
                 command.mode().value()

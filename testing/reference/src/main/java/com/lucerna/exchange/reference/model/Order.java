@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import org.jspecify.annotations.Nullable;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -11,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An order, from its validation until it is forgotten. */
 final class Order {
@@ -29,13 +29,16 @@ final class Order {
     boolean isMarket;
     boolean isVoided;
     boolean isSuspended;
-@Nullable QuoteGroup quoteGroup;
 
-/** The session whose disconnect cancels only its own orders, or 0. */
-int sessionId;
+    @Nullable
+    QuoteGroup quoteGroup;
 
-boolean isInvalidatedBySession;
-boolean isInvalidatedByGroup; long invalidatingFillNumber;
+    /** The session whose disconnect cancels only its own orders, or 0. */
+    int sessionId;
+
+    boolean isInvalidatedBySession;
+    boolean isInvalidatedByGroup;
+    long invalidatingFillNumber;
     long priceTicks;
     long quantityLots;
     long filledLots;
@@ -89,9 +92,12 @@ boolean isInvalidatedByGroup; long invalidatingFillNumber;
 
     /** Returns whether the order is open, and neither voided nor invalidated. */
     boolean isActive() {
-        return isOpen() && !isVoided && !isInvalidated(); }
+        return isOpen() && !isVoided && !isInvalidated();
+    }
 
-boolean isInvalidated() { return isOpen() && (isInvalidatedBySession || isInvalidatedByGroup); }
+    boolean isInvalidated() {
+        return isOpen() && (isInvalidatedBySession || isInvalidatedByGroup);
+    }
 
     boolean isExpired(long nowMs) {
         return timeInForce == TimeInForce.GTD && expireTimeMs <= nowMs;
@@ -111,7 +117,10 @@ boolean isInvalidated() { return isOpen() && (isInvalidatedBySession || isInvali
         return isVoided || isInvalidated() ? OrderStatus.CANCELLED : status;
     }
 
-    OrderReason getVisibleReason() { if (!isVoided && isInvalidated()) { return isInvalidatedByGroup ? OrderReason.QUOTE_PROTECTION : OrderReason.DISCONNECT; }
+    OrderReason getVisibleReason() {
+        if (!isVoided && isInvalidated()) {
+            return isInvalidatedByGroup ? OrderReason.QUOTE_PROTECTION : OrderReason.DISCONNECT;
+        }
         return isVoided
                 ? Objects.requireNonNull(account.getPosition(market).voidReasons.get(side))
                 : closeReason;

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.protocol.sbe.SideFilter;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.RulesVersion;
@@ -10,11 +9,11 @@ import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -64,7 +63,8 @@ final class OrderEntry {
                     .withDetails(duplicate.getVisibleReason(), idempotency.compareRequest(duplicate, message));
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
-        order.sessionId = session.getOwnerId(order.triggerKind); order.isFromWebApi = Arithmetic.isInRange(session.slot, 256, 32_767)
+        order.sessionId = session.getOwnerId(order.triggerKind);
+        order.isFromWebApi = Arithmetic.isInRange(session.slot, 256, 32_767)
                 && !order.clientOrderId.isEmpty()
                 && state.hasRules(RulesVersion.V3);
         if (!order.isFromWebApi || !state.hasRules(RulesVersion.V4)) {
@@ -224,7 +224,9 @@ final class OrderEntry {
     /** Checks 16 to 18, for an order whose remainder grows by {@code addedLots}, which may be negative. */
     private void checkAddedRisk(Order order, long priceTicks, long addedLots) {
         Market market = order.market;
-        if (!order.isReduceOnly) { checkExposure(state, order, addedLots);}
+        if (!order.isReduceOnly) {
+            checkExposure(state, order, addedLots);
+        }
         require(
                 !order.canRest() || (hasRoomForLevel(order, priceTicks) && (order.isReduceOnly || hasMemory(order))),
                 ResultCode.LIMIT_EXCEEDED);
@@ -235,26 +237,33 @@ final class OrderEntry {
                     ResultCode.POST_ONLY_WOULD_CROSS);
         }
         if (!order.isReduceOnly) {
-            checkInitialMargin(order, addedLots);}
+            checkInitialMargin(order, addedLots);
+        }
     }
 
-    static void checkExposure(ExchangeState state, Order order, long addedLots) {Market market = order.market; Account account = order.account;long exposureLots = account.computeExposureLots(market, order.side) + addedLots;
-            long capLots = market.parameters.maxOpenInterestLots;
-            ResultCode code =
-                    state.hasRules(RulesVersion.V5) ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;
-            require(exposureLots <= market.parameters.maxPositionLots, code);
-            require(exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots, code);
-        }
+    static void checkExposure(ExchangeState state, Order order, long addedLots) {
+        Market market = order.market;
+        Account account = order.account;
+        long exposureLots = account.computeExposureLots(market, order.side) + addedLots;
+        long capLots = market.parameters.maxOpenInterestLots;
+        ResultCode code =
+                state.hasRules(RulesVersion.V5) ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;
+        require(exposureLots <= market.parameters.maxPositionLots, code);
+        require(exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots, code);
+    }
 
-static void checkInitialMargin(Order order, long addedLots) {Market market = order.market; Account account = order.account;long addedMargin = account.computeMarketInitialMargin(market, order.side, addedLots)
-                    - account.computeMarketInitialMargin(market, order.side, 0);
-            require(
-                    addedMargin <= 0
-                            || account.computeEquity() >= Math.addExact(account.computeInitialMargin(), addedMargin),
-                    ResultCode.INSUFFICIENT_MARGIN);
-        }
+    static void checkInitialMargin(Order order, long addedLots) {
+        Market market = order.market;
+        Account account = order.account;
+        long addedMargin = account.computeMarketInitialMargin(market, order.side, addedLots)
+                - account.computeMarketInitialMargin(market, order.side, 0);
+        require(
+                addedMargin <= 0
+                        || account.computeEquity() >= Math.addExact(account.computeInitialMargin(), addedMargin),
+                ResultCode.INSUFFICIENT_MARGIN);
+    }
 
-private boolean hasRoomForLevel(Order order, long priceTicks) {
+    private boolean hasRoomForLevel(Order order, long priceTicks) {
         if (state.hasRules(RulesVersion.V4) && order.account.openOrders.size() >= 16) {
             return hasFewerLevelsThan(MAX_PRICE_LEVELS / 2);
         }
@@ -344,10 +353,10 @@ private boolean hasRoomForLevel(Order order, long priceTicks) {
         return Outcome.describeOrder(ResultCode.OK, order);
     }
 
-    Outcome massCancelOrders(Account account, int marketId, SideFilter sides, boolean sparesStops) { state.selectMarkets(marketId);
+    Outcome massCancelOrders(Account account, int marketId, SideFilter sides, boolean sparesStops) {
+        state.selectMarkets(marketId);
         return Outcome.createFromCode(
-                ResultCode.OK,
-                registry.voidOrders(account, marketId, sides, OrderReason.MASS_CANCEL, sparesStops));
+                ResultCode.OK, registry.voidOrders(account, marketId, sides, OrderReason.MASS_CANCEL, sparesStops));
     }
 
     /** Returns the orders whose trigger is due, in firing order. */

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.Objects;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -10,9 +8,11 @@ import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -54,7 +54,14 @@ final class OrderRegistry {
         order.isVoided = false;
         order.closeTimeMs = state.nowMs - state.outageMs;
         state.openOrders.remove(order.id);
-        order.account.openOrders.remove(order.id); order.account.getPosition(order.market).sparedOrderIds.keySet().removeIf(side -> order.account.openOrders.values().stream().noneMatch(other -> other.isVoided && other.side == side && other.market.id == order.market.id));
+        order.account.openOrders.remove(order.id);
+        order.account
+                .getPosition(order.market)
+                .sparedOrderIds
+                .keySet()
+                .removeIf(side -> order.account.openOrders.values().stream()
+                        .noneMatch(
+                                other -> other.isVoided && other.side == side && other.market.id == order.market.id));
         if (!order.clientOrderId.isEmpty()) {
             (order.isFromWebApi ? state.closedWebOrders : state.closedOrders).addLast(order);
             if (state.closedOrders.size() > MAX_CLOSED_ORDERS && !state.hasRules(RulesVersion.V3)) {
@@ -74,7 +81,8 @@ final class OrderRegistry {
 
     /** Returns why an open order can no longer trade, if it is voided, expired or suspended. */
     Optional<OrderReason> findLapseReason(Order order) {
-        if (order.isVoided || order.isInvalidated()) { return Optional.of(order.getVisibleReason());
+        if (order.isVoided || order.isInvalidated()) {
+            return Optional.of(order.getVisibleReason());
         }
         if (order.isExpired(state.latestMs)) {
             return Optional.of(OrderReason.EXPIRED);
@@ -83,15 +91,21 @@ final class OrderRegistry {
     }
 
     /** Voids the account's orders in {@code marketId} (0 for all), and returns their number. */
-    int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason) { return voidOrders(account, marketId, sides, reason, /* sparesStops= */ false); }
+    int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason) {
+        return voidOrders(account, marketId, sides, reason, /* sparesStops= */ false);
+    }
 
-int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
-List<Order> orders = account.openOrders.values().stream().filter(order -> !sparesStops || order.triggerKind == TriggerKind.NONE)
+    int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
+        List<Order> orders = account.openOrders.values().stream()
+                .filter(order -> !sparesStops || order.triggerKind == TriggerKind.NONE)
                 .filter(order -> !order.isVoided && (marketId == 0 || order.market.id == marketId))
                 .filter(order -> sides == SideFilter.BOTH || (sides == SideFilter.BUY) == (order.side == Side.BUY))
                 .toList();
         for (Order order : orders) {
-            order.isVoided = true; account.getPosition(order.market).sparedOrderIds.merge(order.side, sparesStops ? state.lastOrderId : 0, Math::max);
+            order.isVoided = true;
+            account.getPosition(order.market)
+                    .sparedOrderIds
+                    .merge(order.side, sparesStops ? state.lastOrderId : 0, Math::max);
             account.getPosition(order.market).voidReasons.put(order.side, reason);
         }
         return orders.size();
@@ -136,11 +150,19 @@ List<Order> orders = account.openOrders.values().stream().filter(order -> !spare
                         .thenComparingInt(order -> order.account.id)
                         .thenComparingInt(order -> order.market.id)
                         .thenComparing(order -> order.side));
-        Stream<Order> sessionOrders = state.openOrders.values().stream().filter(order -> order.isInvalidatedBySession).sorted(Comparator.comparingInt(order -> -order.sessionId));
-Stream<Order> quotes = state.openOrders.values().stream().filter(order -> order.isInvalidatedByGroup)
-.sorted(Comparator.<Order>comparingInt(order -> order.account.id).thenComparingInt(order -> Objects.requireNonNull(order.quoteGroup).id)
-.thenComparingLong(order -> order.invalidatingFillNumber).thenComparingInt(order -> order.market.id).thenComparing(order -> order.side));
-return Stream.of(expiredOrders, voidedOrders, sessionOrders, quotes).flatMap(orders -> orders).distinct();
+        Stream<Order> sessionOrders = state.openOrders.values().stream()
+                .filter(order -> order.isInvalidatedBySession)
+                .sorted(Comparator.comparingInt(order -> -order.sessionId));
+        Stream<Order> quotes = state.openOrders.values().stream()
+                .filter(order -> order.isInvalidatedByGroup)
+                .sorted(Comparator.<Order>comparingInt(order -> order.account.id)
+                        .thenComparingInt(order -> Objects.requireNonNull(order.quoteGroup).id)
+                        .thenComparingLong(order -> order.invalidatingFillNumber)
+                        .thenComparingInt(order -> order.market.id)
+                        .thenComparing(order -> order.side));
+        return Stream.of(expiredOrders, voidedOrders, sessionOrders, quotes)
+                .flatMap(orders -> orders)
+                .distinct();
     }
 
     void removeLapsedOrders(int inputBytes) {

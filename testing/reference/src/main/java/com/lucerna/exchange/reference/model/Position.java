@@ -15,11 +15,10 @@ final class Position {
     final Market market;
     final Map<Side, OrderReason> voidReasons = new TreeMap<>();
 
-    
-/** For each side with voided orders, the id up to which stops were spared. */
-final Map<Side, Long> sparedOrderIds = new TreeMap<>();
+    /** For each side with voided orders, the id up to which stops were spared. */
+    final Map<Side, Long> sparedOrderIds = new TreeMap<>();
 
-long lots;
+    long lots;
     long cost;
     long fundingIndex;
 

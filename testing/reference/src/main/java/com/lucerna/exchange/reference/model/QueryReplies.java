@@ -1,7 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
-import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -20,6 +18,8 @@ import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -63,7 +63,9 @@ final class QueryReplies {
                                     .toList(),
                             new byte[0]);
                 }
-                case QuoteGroupQueryDecoder query -> describeQuoteGroup(state.getAccount(accountId).getQuoteGroup(query.groupId())); case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
+                case QuoteGroupQueryDecoder query ->
+                    describeQuoteGroup(state.getAccount(accountId).getQuoteGroup(query.groupId()));
+                case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
                 case DepthQueryDecoder query -> describeDepth(state.getMarket(query.marketId()), query.levelCount());
                 case BookQueryDecoder query -> listBook(query);
                 case ExchangeQueryDecoder _ -> describeExchange(rulesVersion);
@@ -337,10 +339,15 @@ final class QueryReplies {
         return Side.get(side);
     }
 
-private MessageEncoderFlyweight describeQuoteGroup(QuoteGroup group) {
-return writer.begin(new QuoteGroupReplyEncoder()).windowMs(group.protection.windowMs()).freezeMs(group.protection.freezeMs())
-.maxNotional(group.protection.maxNotional()).maxNetNotional(group.protection.maxNetNotional())
-.notional(Math.min(group.listFills(state.steadyMs).map(Math::abs).sum(), 1L << 60)).netNotional(group.listFills(state.steadyMs).sum())
-.isFrozen(group.isFrozen(state.steadyMs) ? Flag.YES : Flag.NO);
-}
+    private MessageEncoderFlyweight describeQuoteGroup(QuoteGroup group) {
+        return writer.begin(new QuoteGroupReplyEncoder())
+                .windowMs(group.protection.windowMs())
+                .freezeMs(group.protection.freezeMs())
+                .maxNotional(group.protection.maxNotional())
+                .maxNetNotional(group.protection.maxNetNotional())
+                .notional(
+                        Math.min(group.listFills(state.steadyMs).map(Math::abs).sum(), 1L << 60))
+                .netNotional(group.listFills(state.steadyMs).sum())
+                .isFrozen(group.isFrozen(state.steadyMs) ? Flag.YES : Flag.NO);
+    }
 }

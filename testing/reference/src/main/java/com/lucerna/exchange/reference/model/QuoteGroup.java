@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+
 /** The protection of one of an account's quote groups. Times are steady time. */
 final class QuoteGroup {
     /** The settings. */
@@ -47,8 +48,12 @@ final class QuoteGroup {
         }
         int sign = Arithmetic.getSign(quote.side);
         fills.add(sign * quote.market.computeNotional(quote.priceTicks, lots));
-        if (Arithmetic.isInRange(protection.maxNotional(), 1, listFills(nowMs).map(Math::abs).sum())
-                || Arithmetic.isInRange(protection.maxNetNotional(), 1, sign * listFills(nowMs).sum())) {
+        if (Arithmetic.isInRange(
+                        protection.maxNotional(),
+                        1,
+                        listFills(nowMs).map(Math::abs).sum())
+                || Arithmetic.isInRange(
+                        protection.maxNetNotional(), 1, sign * listFills(nowMs).sum())) {
             resetProtection();
             frozenUntilMs = protection.freezeMs() == 0 ? Long.MAX_VALUE : nowMs + protection.freezeMs();
         }

@@ -1,20 +1,21 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
-import org.jspecify.annotations.Nullable;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
-import java.util.stream.Stream;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Mass quotes and the commands of their protection. */
 final class Quoting {
@@ -23,7 +24,9 @@ final class Quoting {
         final Side side;
         final long priceTicks;
         final long lots;
-        @Nullable Order quote;
+
+        @Nullable
+        Order quote;
 
         Level(Side side, long priceTicks, long lots) {
             this.side = side;
@@ -55,10 +58,15 @@ final class Quoting {
         command.asks().forEach(row -> asks.add(new Level(Side.SELL, row.priceTicks(), row.lots())));
         require(bids.size() <= 64 && asks.size() <= 64, ResultCode.INVALID_PARAMETER);
         List<Level> levels = Stream.concat(bids.stream(), asks.stream()).toList();
-        require(levels.stream().allMatch(level -> Arithmetic.isInRange(level.lots, 1, market.parameters.maxOrderLots)),
+        require(
+                levels.stream().allMatch(level -> Arithmetic.isInRange(level.lots, 1, market.parameters.maxOrderLots)),
                 ResultCode.INVALID_QUANTITY);
-        List<Long> prices = Stream.concat(bids.reversed().stream(), asks.stream()).map(level -> level.priceTicks).toList();
-        require(prices.stream().allMatch(market::isValidPrice) && prices.equals(prices.stream().distinct().sorted().toList()),
+        List<Long> prices = Stream.concat(bids.reversed().stream(), asks.stream())
+                .map(level -> level.priceTicks)
+                .toList();
+        require(
+                prices.stream().allMatch(market::isValidPrice)
+                        && prices.equals(prices.stream().distinct().sorted().toList()),
                 ResultCode.INVALID_PRICE);
 
         int sessionId = session.getOwnerId(TriggerKind.NONE);
@@ -66,8 +74,12 @@ final class Quoting {
                 .filter(order -> group.equals(order.quoteGroup) && order.isActive())
                 .toList();
         List<Order> unusedQuotes = new ArrayList<>(quotes);
-        assignQuotes(levels, unusedQuotes, sessionId, (level, quote) ->
-                quote.priceTicks == level.priceTicks && (quote.filledLots == 0 || level.lots <= quote.getRemainingLots()));
+        assignQuotes(
+                levels,
+                unusedQuotes,
+                sessionId,
+                (level, quote) -> quote.priceTicks == level.priceTicks
+                        && (quote.filledLots == 0 || level.lots <= quote.getRemainingLots()));
         assignQuotes(levels, unusedQuotes, sessionId, (_, quote) -> quote.filledLots == 0);
         for (List<Level> sideLevels : List.of(bids, asks)) {
             if (sideLevels.stream().anyMatch(Level::isEntering)) {
@@ -80,8 +92,11 @@ final class Quoting {
         unusedQuotes.sort(Comparator.comparing(quote -> quote.side));
         unusedQuotes.forEach(quote -> registry.removeOrder(quote, OrderReason.CANCEL_REQUESTED));
         boolean areAsksFirst = !bids.isEmpty()
-                && market.findReachedOrders(Side.BUY, bids.getFirst().priceTicks).findAny().isPresent();
-        for (Level level : areAsksFirst ? Stream.concat(asks.stream(), bids.stream()).toList() : levels) {
+                && market.findReachedOrders(Side.BUY, bids.getFirst().priceTicks)
+                        .findAny()
+                        .isPresent();
+        for (Level level :
+                areAsksFirst ? Stream.concat(asks.stream(), bids.stream()).toList() : levels) {
             Order quote = level.quote;
             if (quote == null) {
                 quote = createQuote(account, market, level);
@@ -107,7 +122,8 @@ final class Quoting {
         for (Level level : levels) {
             if (level.quote == null) {
                 level.quote = unusedQuotes.stream()
-                        .filter(quote -> quote.side == level.side && quote.sessionId == sessionId && fits.test(level, quote))
+                        .filter(quote ->
+                                quote.side == level.side && quote.sessionId == sessionId && fits.test(level, quote))
                         .findFirst()
                         .orElse(null);
                 unusedQuotes.remove(level.quote);
@@ -130,26 +146,39 @@ final class Quoting {
         require(market.markTicks != 0, ResultCode.NO_MARK_PRICE);
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
         int orderCount = account.openOrders.size() + addedCount;
-        require(addedCount <= 0 || (orderCount <= account.maxOpenOrders && (orderCount <= 16 || !state.hasMemoryPressure)),
+        require(
+                addedCount <= 0
+                        || (orderCount <= account.maxOpenOrders && (orderCount <= 16 || !state.hasMemoryPressure)),
                 ResultCode.LIMIT_EXCEEDED);
         require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
         require(state.hasRoomForPosition() || account.getPosition(market).lots != 0, ResultCode.LIMIT_EXCEEDED);
     }
 
     private void checkSide(Account account, Market market, List<Level> levels, List<Order> quotes) {
-        List<Order> entries = levels.stream().filter(Level::isEntering).map(level -> createQuote(account, market, level)).toList();
+        List<Order> entries = levels.stream()
+                .filter(Level::isEntering)
+                .map(level -> createQuote(account, market, level))
+                .toList();
         Order best = entries.getFirst();
         long addedLots = levels.stream().mapToLong(level -> level.lots).sum()
-                - quotes.stream().filter(quote -> quote.side == best.side).mapToLong(Order::getRemainingLots).sum();
+                - quotes.stream()
+                        .filter(quote -> quote.side == best.side)
+                        .mapToLong(Order::getRemainingLots)
+                        .sum();
         OrderEntry.checkPriceBand(best, best.priceTicks);
         OrderEntry.checkExposure(state, best, addedLots);
         OrderEntry.checkInitialMargin(best, addedLots);
-        require(market.mode == MarketMode.POST_ONLY
-                        || entries.stream().allMatch(entry -> matching.canRemainderTrade(entry, account, entry.priceTicks, entry.quantityLots)),
+        require(
+                market.mode == MarketMode.POST_ONLY
+                        || entries.stream()
+                                .allMatch(entry -> matching.canRemainderTrade(
+                                        entry, account, entry.priceTicks, entry.quantityLots)),
                 ResultCode.INSUFFICIENT_MARGIN);
         for (Order order : market.findReachedOrders(best.side, best.priceTicks).toList()) {
             if (!quotes.contains(order)) {
-                require(matching.isRemovable(order) && state.extraRemovalCount < 32_768, ResultCode.POST_ONLY_WOULD_CROSS);
+                require(
+                        matching.isRemovable(order) && state.extraRemovalCount < 32_768,
+                        ResultCode.POST_ONLY_WOULD_CROSS);
                 state.extraRemovalCount++;
                 registry.removeOrder(order, registry.findLapseReason(order).orElseThrow());
             }
@@ -158,14 +187,19 @@ final class Quoting {
 
     static Outcome setProtection(Account account, SetQuoteProtectionDecoder command) {
         QuoteGroup group = account.getQuoteGroup(command.groupId());
-        var limits = new QuoteGroup.Protection(command.windowMs(), command.freezeMs(), command.maxNotional(), command.maxNetNotional());
+        var limits = new QuoteGroup.Protection(
+                command.windowMs(), command.freezeMs(), command.maxNotional(), command.maxNetNotional());
         if (limits.equals(QuoteGroup.NO_PROTECTION)) {
             group.resetProtection();
         } else {
-            require(Arithmetic.isInRange(limits.windowMs(), 1, 86_400_000)
+            require(
+                    Arithmetic.isInRange(limits.windowMs(), 1, 86_400_000)
                             && Arithmetic.isInRange(limits.freezeMs(), 0, 86_400_000)
                             && Math.min(limits.maxNotional(), limits.maxNetNotional()) >= 0
-                            && Arithmetic.isInRange(Math.max(limits.maxNotional(), limits.maxNetNotional()), 1, ExchangeState.BALANCE_LIMIT),
+                            && Arithmetic.isInRange(
+                                    Math.max(limits.maxNotional(), limits.maxNetNotional()),
+                                    1,
+                                    ExchangeState.BALANCE_LIMIT),
                     ResultCode.INVALID_PARAMETER);
         }
         group.protection = limits;

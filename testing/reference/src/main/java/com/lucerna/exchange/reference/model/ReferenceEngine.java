@@ -1,13 +1,5 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.protocol.sbe.DisconnectScope;
-import com.lucerna.exchange.protocol.sbe.Flag;
-import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
-import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
-import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
-import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
-import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
-import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.Engine;
@@ -24,18 +16,26 @@ import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectScope;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
@@ -65,7 +65,7 @@ public final class ReferenceEngine implements BatchExecutor {
     private final IdempotencyEntries idempotency = new IdempotencyEntries(state);
     private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching, idempotency);
     private final Quoting quoting = new Quoting(state, registry, matching);
-private final Pricing pricing = new Pricing(state, events);
+    private final Pricing pricing = new Pricing(state, events);
     private final RiskScan riskScan =
             new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching), pricing);
     private final Clocks clocks = new Clocks(state);
@@ -141,26 +141,32 @@ private final Pricing pricing = new Pricing(state, events);
         try {
             return switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
                 case PlaceOrderDecoder command ->
-                    orderEntry.placeOrder(
-                            authorizeTrading(key), session, OrderRequest.decodeCommand(command), message);
+                    orderEntry.placeOrder(authorizeTrading(key), session, OrderRequest.decodeCommand(command), message);
                 case PlaceConditionalOrderDecoder command ->
-                    orderEntry.placeOrder(
-                            authorizeTrading(key), session, OrderRequest.decodeCommand(command), message);
+                    orderEntry.placeOrder(authorizeTrading(key), session, OrderRequest.decodeCommand(command), message);
                 case CancelOrderDecoder command -> orderEntry.cancelOrder(authorizeTrading(key), command);
                 case AmendOrderDecoder command -> orderEntry.amendOrder(authorizeTrading(key), command);
                 case CancelMatchingOrderDecoder command ->
                     orderEntry.cancelMatchingOrder(authorizeTrading(key), command);
                 case AmendMatchingOrderDecoder command -> orderEntry.amendMatchingOrder(authorizeTrading(key), command);
-                case MassCancelDecoder command -> orderEntry.massCancelOrders(authorizeTrading(key), command.marketId(), command.side(), false);
-case MassCancelSparingStopsDecoder command -> orderEntry.massCancelOrders(authorizeTrading(key), command.marketId(), command.side(), true);
-                case SetDeadManSwitchDecoder command -> timers.setDeadManSwitch(authorizeTrading(key), command.marketId(), command.timeoutMs(), false);
-case SetDeadManSwitchSparingStopsDecoder command -> timers.setDeadManSwitch(authorizeTrading(key), command.marketId(), command.timeoutMs(), true);
-case SetDisconnectScopeDecoder command -> { authorizeTrading(key);
-session.hasSessionScope = command.scope() == DisconnectScope.SESSION; session.sparesStops = command.sparesStops() == Flag.YES;
-yield Outcome.createFromCode(ResultCode.OK, 0); }
-case MassQuoteDecoder command -> quoting.replaceQuotes(authorizeTrading(key), session, command);
-case SetQuoteProtectionDecoder command -> Quoting.setProtection(authorizeTrading(key), command);
-case ResetQuoteProtectionDecoder command -> Quoting.resetProtection(authorizeTrading(key), command.groupId());
+                case MassCancelDecoder command ->
+                    orderEntry.massCancelOrders(authorizeTrading(key), command.marketId(), command.side(), false);
+                case MassCancelSparingStopsDecoder command ->
+                    orderEntry.massCancelOrders(authorizeTrading(key), command.marketId(), command.side(), true);
+                case SetDeadManSwitchDecoder command ->
+                    timers.setDeadManSwitch(authorizeTrading(key), command.marketId(), command.timeoutMs(), false);
+                case SetDeadManSwitchSparingStopsDecoder command ->
+                    timers.setDeadManSwitch(authorizeTrading(key), command.marketId(), command.timeoutMs(), true);
+                case SetDisconnectScopeDecoder command -> {
+                    authorizeTrading(key);
+                    session.hasSessionScope = command.scope() == DisconnectScope.SESSION;
+                    session.sparesStops = command.sparesStops() == Flag.YES;
+                    yield Outcome.createFromCode(ResultCode.OK, 0);
+                }
+                case MassQuoteDecoder command -> quoting.replaceQuotes(authorizeTrading(key), session, command);
+                case SetQuoteProtectionDecoder command -> Quoting.setProtection(authorizeTrading(key), command);
+                case ResetQuoteProtectionDecoder command ->
+                    Quoting.resetProtection(authorizeTrading(key), command.groupId());
                 case UpdateListenKeyDecoder command -> {
                     require(ScopesDecoder.read(key.scopes()), ResultCode.NOT_PERMITTED);
                     yield sessions.listenKeys.updateListenKey(session, command.action());
@@ -222,7 +228,10 @@ case ResetQuoteProtectionDecoder command -> Quoting.resetProtection(authorizeTra
 
     @Override
     public int getMinRulesVersion() {
-        boolean needsVersion5 = state.markets.higherKey(256) != null || state.accounts.values().stream().anyMatch(Account::usesQuotesOrCancelScopes) || state.sessions.stream().anyMatch(session -> session.hasSessionScope || session.sparesStops) || timers.hasSparingSwitches()
+        boolean needsVersion5 = state.markets.higherKey(256) != null
+                || state.accounts.values().stream().anyMatch(Account::usesQuotesOrCancelScopes)
+                || state.sessions.stream().anyMatch(session -> session.hasSessionScope || session.sparesStops)
+                || timers.hasSparingSwitches()
                 || Math.max(state.accounts.lastKey(), state.keys.lastKey()) > 4_194_303
                 || state.openOrders.values().stream()
                         .anyMatch(order -> order.status == OrderStatus.UNTRIGGERED && order.filledLots > 0);

@@ -24,7 +24,9 @@ final class Session {
     long lastSequence;
     long confirmedSequence;
     boolean isConnected;
-    boolean cancelsOnDisconnect; boolean hasSessionScope; boolean sparesStops;
+    boolean cancelsOnDisconnect;
+    boolean hasSessionScope;
+    boolean sparesStops;
 
     Session(int id, ExchangeState.Key key, int slot) {
         this.id = id;
@@ -32,14 +34,23 @@ final class Session {
         this.slot = slot;
     }
 
-/** Returns the {@link Order#sessionId} of a new order. */
-int getOwnerId(TriggerKind triggerKind) { return hasSessionScope && (triggerKind == TriggerKind.NONE || !sparesStops) ? id : 0; }
+    /** Returns the {@link Order#sessionId} of a new order. */
+    int getOwnerId(TriggerKind triggerKind) {
+        return hasSessionScope && (triggerKind == TriggerKind.NONE || !sparesStops) ? id : 0;
+    }
 
-/** Runs cancel-on-disconnect for the orders up to {@code lastOrderId}. */
-void cancelOrders(long lastOrderId) {
-for (Order order : key.account().openOrders.headMap(lastOrderId, true).values()) {
-if (hasSessionScope) { order.isInvalidatedBySession |= order.sessionId == id; }
-else if (!order.isVoided && (order.triggerKind == TriggerKind.NONE || !sparesStops)) { key.account().getPosition(order.market).sparedOrderIds.merge(order.side, sparesStops ? lastOrderId : 0, Math::max); UnconfirmedStep.voidOrder(order, OrderReason.DISCONNECT); }
-}
-}
+    /** Runs cancel-on-disconnect for the orders up to {@code lastOrderId}. */
+    void cancelOrders(long lastOrderId) {
+        for (Order order : key.account().openOrders.headMap(lastOrderId, true).values()) {
+            if (hasSessionScope) {
+                order.isInvalidatedBySession |= order.sessionId == id;
+            } else if (!order.isVoided && (order.triggerKind == TriggerKind.NONE || !sparesStops)) {
+                key.account()
+                        .getPosition(order.market)
+                        .sparedOrderIds
+                        .merge(order.side, sparesStops ? lastOrderId : 0, Math::max);
+                UnconfirmedStep.voidOrder(order, OrderReason.DISCONNECT);
+            }
+        }
+    }
 }

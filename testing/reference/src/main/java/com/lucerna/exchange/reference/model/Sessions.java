@@ -10,7 +10,6 @@ import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
-import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;

@@ -1,13 +1,12 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.HashMap;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -17,7 +16,8 @@ final class Timers {
     private static final long MAX_TIMEOUT_MS = 86_400_000;
 
     private final ExchangeState state;
-    private final OrderRegistry registry; private final Map<ExchangeState.TimerId, Boolean> sparesStopsByTimer = new HashMap<>();
+    private final OrderRegistry registry;
+    private final Map<ExchangeState.TimerId, Boolean> sparesStopsByTimer = new HashMap<>();
 
     Timers(ExchangeState state, OrderRegistry registry) {
         this.state = state;
@@ -37,12 +37,12 @@ final class Timers {
             }
         }
         state.timerDeadlinesMs.remove(timerId);
-        state.unconfirmedStep.recordArming(timerId); sparesStopsByTimer.put(timerId, sparesStops);
+        state.unconfirmedStep.recordArming(timerId);
+        sparesStopsByTimer.put(timerId, sparesStops);
         if (timeoutMs > 0) {
             state.timerDeadlinesMs.put(timerId, state.steadyMs + timeoutMs);
         }
-        return Outcome.createFromCode(
-                ResultCode.OK, timeoutMs == 0 ? 0 : state.latestMs + timeoutMs);
+        return Outcome.createFromCode(ResultCode.OK, timeoutMs == 0 ? 0 : state.latestMs + timeoutMs);
     }
 
     /** Returns the timers that are due, in firing order. */
@@ -70,10 +70,13 @@ final class Timers {
                         state.getAccount(timerId.ownerId()),
                         timerId.marketId(),
                         SideFilter.BOTH,
-                        OrderReason.DEAD_MAN_SWITCH, sparesStopsByTimer.getOrDefault(timerId, false));
+                        OrderReason.DEAD_MAN_SWITCH,
+                        sparesStopsByTimer.getOrDefault(timerId, false));
             }
         }
     }
 
-boolean hasSparingSwitches() { return state.timerDeadlinesMs.keySet().stream().anyMatch(id -> sparesStopsByTimer.getOrDefault(id, false)); }
+    boolean hasSparingSwitches() {
+        return state.timerDeadlinesMs.keySet().stream().anyMatch(id -> sparesStopsByTimer.getOrDefault(id, false));
+    }
 }

@@ -70,7 +70,8 @@ final class UnconfirmedStep {
     }
 
     static void voidOrder(Order order, OrderReason reason) {
-        if (order.isOpen() && !order.isVoided) { order.isVoided = true;
+        if (order.isOpen() && !order.isVoided) {
+            order.isVoided = true;
             order.account.getPosition(order.market).voidReasons.put(order.side, reason);
         }
     }

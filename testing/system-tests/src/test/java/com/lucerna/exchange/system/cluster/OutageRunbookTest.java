@@ -52,9 +52,13 @@ final class OutageRunbookTest extends RunbookFixture {
     @Test
     void tradingReopensAfterTheMajorityReturnsAndClosesOnAStaleIndex() throws Exception {
         try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            MarketMaker.protectQuotes(trader);
             MarketMaker.replaceQuotes(trader, MARKET_ID);
             List<OrderState> quotes = trader.getOpenOrders(MARKET_ID);
-            assertThat(quotes).extracting(OrderState::priceTicks).containsExactly(PRICE_TICKS - 50, PRICE_TICKS + 50);
+            assertThat(quotes)
+                    .extracting(OrderState::priceTicks)
+                    .map(ticks -> ticks - PRICE_TICKS)
+                    .containsExactly(-50L, -100L, -150L, 50L, 100L, 150L);
             trader.execute(new Commands().setDeadManSwitch(MARKET_ID, 0));
             exchange.listFollowers(cluster.waitForLeader()).forEach(cluster::killNode);
             runbooks.runBlock("Majority lost", 0);

@@ -162,7 +162,7 @@ public final class EntryChecks {
     }
 
     /** Returns whether {@code addedLots} more open on a side break the market's limit of a position or of open interest. */
-static boolean exceedsPositionLimit(long position, Market market, int side, long addedLots) {
+    static boolean exceedsPositionLimit(long position, Market market, int side, long addedLots) {
         long exposureLots = (long) Sides.getSign(side) * PositionRecord.LOTS.get(position)
                 + PositionRecord.getOpenLots(position, side)
                 + addedLots;
@@ -171,10 +171,10 @@ static boolean exceedsPositionLimit(long position, Market market, int side, long
                 || (maxOpenInterestLots != 0
                         && exposureLots > 0
                         && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) >= maxOpenInterestLots);
-        }
+    }
 
-private ResultCode checkExposure(OrderRequest request, long position, Market market) {
-if (!exceedsPositionLimit(position, market, request.getSide(), request.lots - request.replacedLots)) {
+    private ResultCode checkExposure(OrderRequest request, long position, Market market) {
+        if (!exceedsPositionLimit(position, market, request.getSide(), request.lots - request.replacedLots)) {
             return ResultCode.OK;
         }
         return state.getRules().hasPositionLimitCode() ? ResultCode.POSITION_LIMIT_EXCEEDED : ResultCode.LIMIT_EXCEEDED;

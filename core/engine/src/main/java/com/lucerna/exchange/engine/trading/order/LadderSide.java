@@ -1,10 +1,12 @@
 package com.lucerna.exchange.engine.trading.order;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OwnedOrders;
-import com.lucerna.exchange.protocol.QuoteLimits;
 import com.lucerna.exchange.engine.state.Sides;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import com.lucerna.exchange.protocol.QuoteLimits;
+
 /** One side of a mass quote, and the plan that turns the present quotes into its levels. One instance per side is reused. */
 final class LadderSide {
     final int side;
@@ -61,7 +63,8 @@ final class LadderSide {
             if (level >= 0
                     && levelQuotes[level] == NO_RECORD
                     && ownedOrders.getSessionId(quote) == sessionId
-                    && (lots[level] <= OrderRecord.getRemainingLots(quote) || OrderRecord.FILLED_LOTS.get(quote) == 0)) {
+                    && (lots[level] <= OrderRecord.getRemainingLots(quote)
+                            || OrderRecord.FILLED_LOTS.get(quote) == 0)) {
                 levelQuotes[level] = quote;
             } else {
                 quotes[unmatchedCount++] = quote;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
@@ -32,7 +32,8 @@ public final class MassCancels {
         if (state.markets.selectMarkets(command.marketId()) == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        result.setValue(remover.voidOrders(accountId, command.marketId(), command.side(), OrderReason.MASS_CANCEL, sparesStops));
+        result.setValue(remover.voidOrders(
+                accountId, command.marketId(), command.side(), OrderReason.MASS_CANCEL, sparesStops));
         return ResultCode.OK;
     }
 
@@ -48,7 +49,8 @@ public final class MassCancels {
         if (deadlineMs != 0 && PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) == 0 && !hasRoomForSwitch(position)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
-        state.timers.setDeadManDeadline(position, deadlineMs); state.timers.setSparesStops(position, sparesStops && deadlineMs != 0);
+        state.timers.setDeadManDeadline(position, deadlineMs);
+        state.timers.setSparesStops(position, sparesStops && deadlineMs != 0);
         state.unconfirmedStep.recordArming(position);
         result.setValue(deadlineMs == 0 ? 0 : RuleClocks.getLatestMs(state.global) + command.timeoutMs());
         return ResultCode.OK;
@@ -81,16 +83,23 @@ public final class MassCancels {
                         PositionRecord.ACCOUNT_ID.get(owner),
                         PositionRecord.MARKET_ID.get(owner),
                         SideFilter.BOTH,
-                        OrderReason.DEAD_MAN_SWITCH, PositionRecord.SPARES_STOPS.get(owner) != 0); timers.setSparesStops(owner, false);
+                        OrderReason.DEAD_MAN_SWITCH,
+                        PositionRecord.SPARES_STOPS.get(owner) != 0);
+                timers.setSparesStops(owner, false);
             }
         }
     }
 
-private void cancelOnDisconnect(long session) {
-if (SessionRecord.HAS_SESSION_SCOPE.get(session) != 0) {
-state.ownedOrders.invalidateOrders(session, GlobalRecord.LAST_ORDER_ID.get(state.global));
-} else {
-remover.voidOrders(SessionRecord.ACCOUNT_ID.get(session), 0, SideFilter.BOTH, OrderReason.DISCONNECT, SessionRecord.SPARES_STOPS.get(session) != 0);
-}
-}
+    private void cancelOnDisconnect(long session) {
+        if (SessionRecord.HAS_SESSION_SCOPE.get(session) != 0) {
+            state.ownedOrders.invalidateOrders(session, GlobalRecord.LAST_ORDER_ID.get(state.global));
+        } else {
+            remover.voidOrders(
+                    SessionRecord.ACCOUNT_ID.get(session),
+                    0,
+                    SideFilter.BOTH,
+                    OrderReason.DISCONNECT,
+                    SessionRecord.SPARES_STOPS.get(session) != 0);
+        }
+    }
 }

@@ -1,9 +1,5 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import java.util.Arrays;
-import com.lucerna.exchange.engine.state.QuoteGroupRecord;
-import com.lucerna.exchange.engine.state.QuoteGroups;
-import com.lucerna.exchange.protocol.QuoteLimits;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.BookSide;
@@ -11,13 +7,17 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
+import com.lucerna.exchange.engine.state.QuoteGroups;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.QuoteLimits;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of {@link Matcher} without changing anything, to find whether an order would fill whole, or fail its fill check. */
@@ -38,8 +38,8 @@ final class MatchSimulator {
     private final long[] pendingEquities = new long[positions.length];
     private int partyCount;
 
-/** The simulated fills of each party's quote groups. */
-private final long[] pendingNotionals = new long[positions.length * QuoteLimits.GROUP_COUNT];
+    /** The simulated fills of each party's quote groups. */
+    private final long[] pendingNotionals = new long[positions.length * QuoteLimits.GROUP_COUNT];
 
     /** An open-addressed table of parties by position. An entry is valid only if {@link #partySlots} points back at it. */
     private final int[] partyBySlot = new int[1 << SLOT_BITS];
@@ -176,19 +176,23 @@ private final long[] pendingNotionals = new long[positions.length * QuoteLimits.
                     : OrderReason.SELF_TRADE;
         }
         int takerSide = request.getSide();
-long group = state.ownedOrders.getGroup(maker);
-int groupSlot = party * QuoteLimits.GROUP_COUNT + QuoteGroupRecord.KEY.get(group) % QuoteLimits.GROUP_COUNT;
-if (pendingNotionals[groupSlot] > 0 && QuoteGroups.reachesLimit(group, Sides.getOpposite(takerSide), pendingNotionals[groupSlot], state.getSteadyMs())) {
-// The matcher removes this quote without a step, so it never needs more steps than the dry run.
-return null;
-}
+        long group = state.ownedOrders.getGroup(maker);
+        int groupSlot = party * QuoteLimits.GROUP_COUNT + QuoteGroupRecord.KEY.get(group) % QuoteLimits.GROUP_COUNT;
+        if (pendingNotionals[groupSlot] > 0
+                && QuoteGroups.reachesLimit(
+                        group, Sides.getOpposite(takerSide), pendingNotionals[groupSlot], state.getSteadyMs())) {
+            // The matcher removes this quote without a step, so it never needs more steps than the dry run.
+            return null;
+        }
         int makerLots = Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);
         trade.setTerms(market, takerSide, OrderRecord.PRICE_TICKS.get(maker), Math.min(remainingLots, makerLots));
         if (trade.lots > 0 && simulateFill(party, Sides.getOpposite(takerSide), trade.computeMakerFee())) {
             if (!simulateFill(TAKER, takerSide, trade.computeTakerFee())) {
                 return OrderReason.MARGIN;
             }
-            remainingLots -= trade.lots; pendingNotionals[groupSlot] += QuoteGroups.isPresent(group) ? market.getNotional(trade.lots, trade.priceTicks) : 0;
+            remainingLots -= trade.lots;
+            pendingNotionals[groupSlot] +=
+                    QuoteGroups.isPresent(group) ? market.getNotional(trade.lots, trade.priceTicks) : 0;
             if (remainingLots > 0
                     && trade.lots < OrderRecord.getRemainingLots(maker)
                     && state.getRules().countsTrimmedMakersInDryRun()) {
@@ -221,7 +225,9 @@ return null;
         partySlots[partyCount] = slot;
         positions[partyCount] = position;
         pendingLots[partyCount] = 0;
-        pendingEquities[partyCount] = 0; Arrays.fill(pendingNotionals, partyCount * QuoteLimits.GROUP_COUNT, (partyCount + 1) * QuoteLimits.GROUP_COUNT, 0);
+        pendingEquities[partyCount] = 0;
+        Arrays.fill(
+                pendingNotionals, partyCount * QuoteLimits.GROUP_COUNT, (partyCount + 1) * QuoteLimits.GROUP_COUNT, 0);
         return partyCount++;
     }
 }

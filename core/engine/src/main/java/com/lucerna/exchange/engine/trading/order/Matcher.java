@@ -89,7 +89,8 @@ public final class Matcher {
             events.emitBookEvent(market, BookAction.REMOVE, order, oldPriceTicks, 0);
         }
         if (closeReason == null) {
-            restOrder(order, market, restReason); result.describeOrder(order, OrderRecord.STATUS_OPEN);
+            restOrder(order, market, restReason);
+            result.describeOrder(order, OrderRecord.STATUS_OPEN);
         } else if (restReason != OrderReason.PLACED && StopRemainders.shouldKeep(state, margin, order, closeReason)) {
             StopRemainders.keepRemainder(state, order, market);
             if (hasTraded || oldPriceTicks != 0) {
@@ -167,8 +168,10 @@ public final class Matcher {
         ledger.applyFill(
                 terms, position, Sides.getOpposite(terms.takerSide), FillKind.MAKER, makerOrderId, terms.makerFee);
         int status = remainingLots == 0 ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_OPEN;
-        events.emitOrderEvent(maker, status, OrderReason.TRADED); if (OrderRecord.hasAttribute(maker, OrderRecord.HAS_OWNER)) {
-state.ownedOrders.recordFill(maker, market.getNotional(terms.lots, terms.priceTicks), state.getSteadyMs()); }
+        events.emitOrderEvent(maker, status, OrderReason.TRADED);
+        if (OrderRecord.hasAttribute(maker, OrderRecord.HAS_OWNER)) {
+            state.ownedOrders.recordFill(maker, market.getNotional(terms.lots, terms.priceTicks), state.getSteadyMs());
+        }
         if (remainingLots == 0) {
             openOrders.closeOrder(maker, market, status, OrderReason.TRADED);
         }
@@ -251,7 +254,7 @@ state.ownedOrders.recordFill(maker, market.getNotional(terms.lots, terms.priceTi
     }
 
     /** Puts a writable order that reaches no other at the back of its level. */
-void restOrder(long order, Market market, OrderReason reason) {
+    void restOrder(long order, Market market, OrderReason reason) {
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_NONE) {
             openOrders.openOrder(order, market, OrderRecord.STATUS_OPEN);
         }

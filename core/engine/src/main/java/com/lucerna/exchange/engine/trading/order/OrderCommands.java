@@ -58,7 +58,8 @@ public final class OrderCommands {
     // The conditions of the order that is being placed.
     private int triggerKind;
     private long triggerPriceTicks;
-    private long expireTimeMs; private int ownerSessionId;
+    private long expireTimeMs;
+    private int ownerSessionId;
 
     public OrderCommands(
             ExchangeState state,
@@ -102,7 +103,8 @@ public final class OrderCommands {
         triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
         triggerPriceTicks = isConditional ? WireFields.TRIGGER_PRICE_TICKS.get(message) : 0;
         expireTimeMs = isConditional ? WireFields.EXPIRE_TIME_MS.get(message) : 0;
-        ownerSessionId = SessionRecord.getOwnerId(session, triggerKind != 0); int attributes = OrderRecord.packAttributes(
+        ownerSessionId = SessionRecord.getOwnerId(session, triggerKind != 0);
+        int attributes = OrderRecord.packAttributes(
                 WireFields.SIDE.get(message),
                 WireFields.TIME_IN_FORCE.get(message),
                 WireFields.FLAGS.get(message),
@@ -307,12 +309,14 @@ public final class OrderCommands {
     }
 
     /** Takes a resting order out of the book without an event, and gives it a new price and remainder. */
-void removeAndSetTerms(long order, Market market, int priceTicks, int remainingLots) {
-openOrders.removeFromBook(order, market); knownOrders.table.prepareWrite(order); OrderRecord.PRICE_TICKS.set(order, priceTicks);
-OrderRecord.QUANTITY_LOTS.set(order, OrderRecord.FILLED_LOTS.get(order) + remainingLots);
-}
+    void removeAndSetTerms(long order, Market market, int priceTicks, int remainingLots) {
+        openOrders.removeFromBook(order, market);
+        knownOrders.table.prepareWrite(order);
+        OrderRecord.PRICE_TICKS.set(order, priceTicks);
+        OrderRecord.QUANTITY_LOTS.set(order, OrderRecord.FILLED_LOTS.get(order) + remainingLots);
+    }
 
-private long findChangeableOrder(int accountId, long message) {
+    private long findChangeableOrder(int accountId, long message) {
         long order = findKnownOrder(knownOrders, input, accountId, message);
         boolean isChangeable = order != NO_RECORD
                 && OrderRecord.isOpen(order)
@@ -389,7 +393,7 @@ private long findChangeableOrder(int accountId, long message) {
     }
 
     /** Returns a new writable order, which {@code sessionId} owns unless that is 0. */
-long allocateOrder(OrderRequest request, long position, Market market, int sessionId) {
+    long allocateOrder(OrderRequest request, long position, Market market, int sessionId) {
         accounts.activateAccount(accounts.getAccount(request.accountId));
         long order = knownOrders.table.allocateRecord();
         OrderRecord.ORDER_ID.set(order, GlobalRecord.LAST_ORDER_ID.add(global, 1));
@@ -399,10 +403,13 @@ long allocateOrder(OrderRequest request, long position, Market market, int sessi
         OrderRecord.PRICE_TICKS.set(order, request.priceTicks);
         OrderRecord.QUANTITY_LOTS.set(order, request.lots);
         OrderRecord.POSITION.set(order, accounts.getPositionIndex(position));
-        OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global)); state.ownedOrders.setSession(order, sessionId); return order; }
+        OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global));
+        state.ownedOrders.setSession(order, sessionId);
+        return order;
+    }
 
-private long createOrder(long message, long position, Market market, long clientOrderId) {
-long order = allocateOrder(request, position, market, ownerSessionId);
+    private long createOrder(long message, long position, Market market, long clientOrderId) {
+        long order = allocateOrder(request, position, market, ownerSessionId);
         if (clientOrderId != NO_RECORD) {
             ClientOrderIds.copyId(clientOrderId, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
             if ((request.attributes & OrderRecord.REDUCE_ONLY) != 0

@@ -88,16 +88,18 @@ public final class OrderRemover {
         }
         long orderCount = 0;
         for (int i = 0, count = state.accounts.listPositions(account, positionIndexes); i < count; i++) {
-            orderCount += voidPositionOrders(state.accounts.getPositionAt(positionIndexes[i]), sides, reason, sparesStops);
+            orderCount +=
+                    voidPositionOrders(state.accounts.getPositionAt(positionIndexes[i]), sides, reason, sparesStops);
         }
         return orderCount;
     }
 
     /** Returns the number of orders that it voided. */
     public int voidPositionOrders(long position, SideFilter sides, OrderReason reason) {
-        return voidPositionOrders(position, sides, reason, /* sparesStops= */ false); }
+        return voidPositionOrders(position, sides, reason, /* sparesStops= */ false);
+    }
 
-private int voidPositionOrders(long position, SideFilter sides, OrderReason reason, boolean sparesStops) {
+    private int voidPositionOrders(long position, SideFilter sides, OrderReason reason, boolean sparesStops) {
         return (sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, sparesStops))
                 + (sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, sparesStops));
     }
@@ -107,7 +109,9 @@ private int voidPositionOrders(long position, SideFilter sides, OrderReason reas
     }
 
     public boolean hasDueRemovals() {
-        return openOrders.hasVoidedOrders() || state.ownedOrders.hasInvalidatedOrders() || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
+        return openOrders.hasVoidedOrders()
+                || state.ownedOrders.hasInvalidatedOrders()
+                || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
     }
 
     /** Removes one slice of expired and voided orders. From rules version 4 the markets take turns, because reads of a book wait for it. */

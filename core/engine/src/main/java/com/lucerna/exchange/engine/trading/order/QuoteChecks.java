@@ -1,22 +1,24 @@
 package com.lucerna.exchange.engine.trading.order;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
-import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.QuoteGroups;
-import com.lucerna.exchange.protocol.QuoteLimits;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.protocol.QuoteLimits;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+
 /** The checks of a mass quote. They judge the ladder as it would be, and change no order that can trade. */
 final class QuoteChecks {
     private final ExchangeState state;
@@ -26,7 +28,12 @@ final class QuoteChecks {
     private final ExecutionCounters counters;
     private final RestingFillCheck restingCheck;
 
-    QuoteChecks(ExchangeState state, MarginCalculator margin, OrderRemover remover, StepBudget budget, ExecutionCounters counters) {
+    QuoteChecks(
+            ExchangeState state,
+            MarginCalculator margin,
+            OrderRemover remover,
+            StepBudget budget,
+            ExecutionCounters counters) {
         this.state = state;
         this.margin = margin;
         this.remover = remover;

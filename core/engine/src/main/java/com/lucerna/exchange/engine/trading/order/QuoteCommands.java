@@ -1,21 +1,23 @@
 package com.lucerna.exchange.engine.trading.order;
 
-import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
-import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
-import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.QuoteGroups;
-import com.lucerna.exchange.protocol.QuoteLimits;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.engine.state.SessionRecord;
-import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.engine.state.Sides;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.QuoteLimits;
+import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
+
 /** Mass quotes and the settings of their protection. */
 public final class QuoteCommands {
     private static final long MAX_DURATION_MS = 86_400_000;
@@ -31,8 +33,15 @@ public final class QuoteCommands {
     private final LadderSide asks;
     private final OrderRequest request = new OrderRequest();
 
-    public QuoteCommands(ExchangeState state, MarginCalculator margin, OrderCommands orders, Matcher matcher,
-            OrderRemover remover, CommandResult result, StepBudget budget, ExecutionCounters counters) {
+    public QuoteCommands(
+            ExchangeState state,
+            MarginCalculator margin,
+            OrderCommands orders,
+            Matcher matcher,
+            OrderRemover remover,
+            CommandResult result,
+            StepBudget budget,
+            ExecutionCounters counters) {
         this.state = state;
         groups = state.quoteGroups;
         this.orders = orders;
@@ -115,7 +124,8 @@ public final class QuoteCommands {
             int lots = ladder.lots[level];
             if (quote == NO_RECORD) {
                 request.setTerms(accountId, ladder.side | OrderRecord.POST_ONLY, ladder.priceTicks[level], lots, 0);
-                quote = orders.allocateOrder(request, state.accounts.getPosition(accountId, market.id), market, sessionId);
+                quote = orders.allocateOrder(
+                        request, state.accounts.getPosition(accountId, market.id), market, sessionId);
                 state.ownedOrders.setGroup(quote, groups.claimGroup(groupKey));
                 matcher.restOrder(quote, market, OrderReason.PLACED);
             } else if (ladder.isEntering(level)) {
@@ -145,7 +155,8 @@ public final class QuoteCommands {
         if (command.windowMs() != 0 && !groups.hasRoomFor(groups.getGroup(key))) {
             return ResultCode.LIMIT_EXCEEDED;
         }
-        groups.setProtection(key, command.windowMs(), command.freezeMs(), command.maxNotional(), command.maxNetNotional());
+        groups.setProtection(
+                key, command.windowMs(), command.freezeMs(), command.maxNotional(), command.maxNetNotional());
         return ResultCode.OK;
     }
 

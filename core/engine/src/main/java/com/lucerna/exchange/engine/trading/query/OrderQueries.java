@@ -1,9 +1,5 @@
 package com.lucerna.exchange.engine.trading.query;
 
-import com.lucerna.exchange.engine.state.QuoteGroupRecord;
-import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
-import com.lucerna.exchange.engine.state.QuoteGroups;
-import com.lucerna.exchange.protocol.QuoteLimits;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -15,13 +11,17 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.QuoteGroupRecord;
+import com.lucerna.exchange.engine.state.QuoteGroups;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.order.OrderCommands;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
+import com.lucerna.exchange.protocol.QuoteLimits;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -50,7 +50,7 @@ final class OrderQueries {
 
     private int rowCount;
     private final QuoteGroupReplyEncoder quoteGroupReply = new QuoteGroupReplyEncoder();
-private final OrdersReplyEncoder ordersReply = new OrdersReplyEncoder();
+    private final OrdersReplyEncoder ordersReply = new OrdersReplyEncoder();
 
     OrderQueries(ExchangeState state, InputBuffer input, ReplyWriter reply) {
         this.state = state;
@@ -70,16 +70,24 @@ private final OrdersReplyEncoder ordersReply = new OrdersReplyEncoder();
     }
 
     MessageEncoderFlyweight describeQuoteGroup(int accountId, int groupId) {
-if (!state.accounts.hasAccount(accountId)) { return reply.writeError(ResultCode.UNKNOWN_ACCOUNT); }
-if (groupId >= QuoteLimits.GROUP_COUNT) { return reply.writeError(ResultCode.INVALID_PARAMETER); }
-long group = state.quoteGroups.getGroup(QuoteGroups.computeKey(accountId, groupId));
-return reply.beginReply(quoteGroupReply).windowMs(QuoteGroupRecord.WINDOW_MS.get(group)).freezeMs(QuoteGroupRecord.FREEZE_MS.get(group))
-.maxNotional(QuoteGroupRecord.MAX_NOTIONAL.get(group)).maxNetNotional(QuoteGroupRecord.MAX_NET_NOTIONAL.get(group))
-.notional(QuoteGroups.getNotional(group, state.getSteadyMs())).netNotional(QuoteGroups.getNetNotional(group, state.getSteadyMs()))
-.isFrozen(QuoteGroups.isFrozen(group, state.getSteadyMs()) ? Flag.YES : Flag.NO);
-}
+        if (!state.accounts.hasAccount(accountId)) {
+            return reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
+        }
+        if (groupId >= QuoteLimits.GROUP_COUNT) {
+            return reply.writeError(ResultCode.INVALID_PARAMETER);
+        }
+        long group = state.quoteGroups.getGroup(QuoteGroups.computeKey(accountId, groupId));
+        return reply.beginReply(quoteGroupReply)
+                .windowMs(QuoteGroupRecord.WINDOW_MS.get(group))
+                .freezeMs(QuoteGroupRecord.FREEZE_MS.get(group))
+                .maxNotional(QuoteGroupRecord.MAX_NOTIONAL.get(group))
+                .maxNetNotional(QuoteGroupRecord.MAX_NET_NOTIONAL.get(group))
+                .notional(QuoteGroups.getNotional(group, state.getSteadyMs()))
+                .netNotional(QuoteGroups.getNetNotional(group, state.getSteadyMs()))
+                .isFrozen(QuoteGroups.isFrozen(group, state.getSteadyMs()) ? Flag.YES : Flag.NO);
+    }
 
-MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
+    MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
         int cursorLength = query.cursorLength();
         cursor.setMemory(0, CURSOR_LENGTH, (byte) 0);
         query.getCursor(cursor, 0, CURSOR_LENGTH);
@@ -149,10 +157,13 @@ MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
 
     private void collectRows(long position, int side, long cursorOrderId, int rowLimit) {
         long afterOrderId = Math.max(cursorOrderId, PositionRecord.getVoidOrderId(position, side));
-for (long stop = state.openOrders.findSparedStopAfter(position, side, cursorOrderId); stop != NO_RECORD && rowCount < rowLimit;
-stop = state.openOrders.findSparedStopAfter(position, side, OrderRecord.ORDER_ID.get(stop))) {
-if (!state.ownedOrders.isInvalidated(stop)) { rowOrders[rowCount++] = stop; }
-}
+        for (long stop = state.openOrders.findSparedStopAfter(position, side, cursorOrderId);
+                stop != NO_RECORD && rowCount < rowLimit;
+                stop = state.openOrders.findSparedStopAfter(position, side, OrderRecord.ORDER_ID.get(stop))) {
+            if (!state.ownedOrders.isInvalidated(stop)) {
+                rowOrders[rowCount++] = stop;
+            }
+        }
         long anchor = afterOrderId == 0 ? NO_RECORD : state.knownOrders.orderById.findRecord(afterOrderId);
         boolean isAnchorInList = anchor != NO_RECORD
                 && OrderRecord.isOpen(anchor)
@@ -164,8 +175,10 @@ if (!state.ownedOrders.isInvalidated(stop)) { rowOrders[rowCount++] = stop; }
         for (;
                 order != NO_RECORD && rowCount < rowLimit;
                 order = PositionRecord.ORDERS.findNext(orders.getAddress(), order)) {
-            if (!state.ownedOrders.isInvalidated(order)) { rowOrders[rowCount++] = order;
-            OrderRecord.prefetchBothLines(order); }
+            if (!state.ownedOrders.isInvalidated(order)) {
+                rowOrders[rowCount++] = order;
+                OrderRecord.prefetchBothLines(order);
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.query;
 
-import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
@@ -13,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -28,7 +28,7 @@ public final class QueryExecutor {
     private final ReplyWriter reply = new ReplyWriter();
     private final OrdersQueryDecoder ordersQuery = new OrdersQueryDecoder();
     private final QuoteGroupQueryDecoder quoteGroupQuery = new QuoteGroupQueryDecoder();
-private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
+    private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
     private final DepthQueryDecoder depthQuery = new DepthQueryDecoder();
     private final BookQueryDecoder bookQuery = new BookQueryDecoder();
 
@@ -68,7 +68,10 @@ private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
             case OrdersQueryDecoder.TEMPLATE_ID ->
                 orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message));
             case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);
-            case QuoteGroupQueryDecoder.TEMPLATE_ID -> orderQueries.describeQuoteGroup(accountId, input.wrapDecoder(quoteGroupQuery, message).groupId()); case MarketsQueryDecoder.TEMPLATE_ID ->
+            case QuoteGroupQueryDecoder.TEMPLATE_ID ->
+                orderQueries.describeQuoteGroup(
+                        accountId, input.wrapDecoder(quoteGroupQuery, message).groupId());
+            case MarketsQueryDecoder.TEMPLATE_ID ->
                 summaries.describeMarkets(
                         input.wrapDecoder(marketsQuery, message).marketId());
             case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(input.wrapDecoder(depthQuery, message));
