@@ -1,5 +1,7 @@
 package com.lucerna.exchange.consensus;
 
+import java.util.Set;
+
 /** Events of a {@link RaftNode}. A callback may call the node's getters, but no method that changes it. */
 public interface RaftListener {
     /** Reports a change of role, term or known leader ({@link RaftNode#NO_NODE} if none is known). */
@@ -11,6 +13,11 @@ public interface RaftListener {
      * The term 0 only asks for the report.
      */
     default void onWitnessQuery(long term) {}
+
+    /** Returns whether the reports of {@code answeredIds} prove that they cover all that {@code witnessId} can release. */
+    default boolean isWitnessExcluded(int witnessId, Set<Integer> answeredIds) {
+        return false;
+    }
 
     /**
      * Reports the end of recovery. {@code isUnconfirmed} means that it did without a server that was declared lost, so a

@@ -14,7 +14,7 @@ import org.agrona.concurrent.EpochClock;
  * <p>The rejoin path is passive: the node follows a leader as a non-voter until that leader grants it. The query path,
  * for an intact disk and only if no leader can commit without this node, fences every older term and collects a vote
  * floor, the last log position that a candidate must reach to get this node's vote. Each of its two rounds ends only on
- * evidence: the answers of a majority, and those of either all peers or all witnesses.
+ * evidence: the answers of a majority, and those of either all peers or all witnesses that are not excluded.
  */
 final class Recovery {
     private final NodeState state;
@@ -247,6 +247,7 @@ final class Recovery {
                         .collect(Collectors.toUnmodifiableSet()),
                 state.config.witnessIds().stream()
                         .filter(witnessId -> !witnessIds.contains(witnessId) && !lostWitnessIds.contains(witnessId))
+                        .filter(witnessId -> !state.listener.isWitnessExcluded(witnessId, witnessIds))
                         .collect(Collectors.toUnmodifiableSet()));
         lastEvidenceCheckNs = state.getNowNs();
         if (!missingEvidence.isBlocking()) {

@@ -151,6 +151,7 @@ final class ConsensusParts {
                 spec,
                 raft,
                 sequencer,
+                appender,
                 witnesses,
                 gateways,
                 coordinator::requestAbort,

@@ -4,6 +4,8 @@ import com.lucerna.exchange.consensus.RaftListener;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,13 @@ final class RaftEvents implements RaftListener {
     @Override
     public void onWitnessQuery(long term) {
         parts.orderPort.queryWitnesses(term);
+    }
+
+    @Override
+    public boolean isWitnessExcluded(int witnessId, Set<Integer> answeredIds) {
+        return parts.orderPort
+                .getWitnessSet()
+                .isExclusionProven(witnessId / Limits.MAX_SHARDS_PER_GATEWAY, answeredIds);
     }
 
     @Override

@@ -3,9 +3,11 @@ package com.lucerna.exchange.replication.state;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.protocol.ExclusionRecord;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -17,7 +19,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  *   8 int64 input position    16 int64 log time         24 int64 epoch in progress
  *  32 int32 generation        36 int32 rules version
  *  40 output hash             72 {@link HandoffPlan}
- * 128 {@link ArchiveProgress}, if the rules log it; then int64 aborted announcement ids, to the end
+ * 128 {@link ArchiveProgress} and the mask of excluded gateways, if the rules log them;
+ *     then int64 aborted announcement ids, to the end
  * </pre>
  */
 public final class ClusterChunk {
@@ -67,6 +70,14 @@ public final class ClusterChunk {
             }
             idsOffset += archiveProgress.getEncodedBytes();
         }
+        Set<Integer> excludedGateways = Set.of();
+        if (ClusterState.logsWitnessSet(buffer.getInt(offset + 36, LITTLE_ENDIAN))) {
+            if (length < idsOffset + ExclusionRecord.MASK_BYTES) {
+                throw new StateFormatException("cluster chunk of length=" + length + " lacks the excluded gateways");
+            }
+            excludedGateways = ExclusionRecord.decodeMask(buffer, offset + idsOffset);
+            idsOffset += ExclusionRecord.MASK_BYTES;
+        }
         List<Long> abortedIds = new ArrayList<>();
         for (int idOffset = idsOffset; idOffset < length; idOffset += Long.BYTES) {
             abortedIds.add(buffer.getLong(offset + idOffset, LITTLE_ENDIAN));
@@ -80,6 +91,7 @@ public final class ClusterChunk {
                 HandoffPhase.values()[phaseCode],
                 HandoffPlan.decode(buffer, offset + PLAN_OFFSET),
                 archiveProgress,
+                excludedGateways,
                 abortedIds);
         return new ClusterChunk(state, outputHash);
     }
@@ -90,7 +102,10 @@ public final class ClusterChunk {
         byte[] archiveBytes = ArchiveProgress.isLogged(state.getRulesVersion())
                 ? state.getArchiveProgress().encode()
                 : new byte[0];
-        int idsOffset = FIXED_BYTES + archiveBytes.length;
+        byte[] excludedMask = ClusterState.logsWitnessSet(state.getRulesVersion())
+                ? ExclusionRecord.encodeMask(state.getExcludedGateways())
+                : new byte[0];
+        int idsOffset = FIXED_BYTES + archiveBytes.length + excludedMask.length;
         byte[] bytes = new byte[idsOffset + abortedIds.size() * Long.BYTES];
         var buffer = new UnsafeBuffer(bytes);
         buffer.putInt(0, FORMAT_VERSION, LITTLE_ENDIAN);
@@ -103,6 +118,7 @@ public final class ClusterChunk {
         buffer.putBytes(HASH_OFFSET, outputHash);
         state.getPlan().encode(buffer, PLAN_OFFSET);
         buffer.putBytes(FIXED_BYTES, archiveBytes);
+        buffer.putBytes(FIXED_BYTES + archiveBytes.length, excludedMask);
         for (int i = 0; i < abortedIds.size(); i++) {
             buffer.putLong(idsOffset + i * Long.BYTES, abortedIds.get(i), LITTLE_ENDIAN);
         }

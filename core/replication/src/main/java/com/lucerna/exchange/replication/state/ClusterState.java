@@ -1,7 +1,10 @@
 package com.lucerna.exchange.replication.state;
 
+import com.lucerna.exchange.engine.Rules;
+import com.lucerna.exchange.protocol.ExclusionRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The replicated state outside the engine. It is the same in every cluster generation at the same input position. Not
@@ -16,6 +19,7 @@ public final class ClusterState {
     private HandoffPhase phase;
     private HandoffPlan plan;
     private ArchiveProgress archiveProgress;
+    private Set<Integer> excludedGateways;
     /** An aborted id is never announced again, because a certificate that voids it may exist. */
     private final List<Long> abortedIds;
 
@@ -28,6 +32,7 @@ public final class ClusterState {
             HandoffPhase phase,
             HandoffPlan plan,
             ArchiveProgress archiveProgress,
+            Set<Integer> excludedGateways,
             List<Long> abortedIds) {
         this.position = position;
         this.timeMs = timeMs;
@@ -37,6 +42,7 @@ public final class ClusterState {
         this.phase = phase;
         this.plan = plan;
         this.archiveProgress = archiveProgress;
+        this.excludedGateways = excludedGateways;
         this.abortedIds = new ArrayList<>(abortedIds);
     }
 
@@ -51,12 +57,22 @@ public final class ClusterState {
                 HandoffPhase.NONE,
                 HandoffPlan.NONE,
                 ArchiveProgress.INITIAL,
+                Set.of(),
                 List.of());
     }
 
     public ClusterState copy() {
         return new ClusterState(
-                position, timeMs, epoch, generation, rulesVersion, phase, plan, archiveProgress, abortedIds);
+                position,
+                timeMs,
+                epoch,
+                generation,
+                rulesVersion,
+                phase,
+                plan,
+                archiveProgress,
+                excludedGateways,
+                abortedIds);
     }
 
     /**
@@ -72,6 +88,10 @@ public final class ClusterState {
         }
         if (!isContinuedBy(entry)) {
             return false;
+        }
+        // The old cluster must keep its exclusions after COMMIT, so rules without them end them at the next entry.
+        if (!excludedGateways.isEmpty() && !logsWitnessSet(rulesVersion)) {
+            excludedGateways = Set.of();
         }
         position++;
         timeMs = Math.max(timeMs, entry.getTimeMs());
@@ -102,6 +122,8 @@ public final class ClusterState {
                 abortedIds.add(plan.announcementId());
                 phase = HandoffPhase.ABORTED;
             }
+            case WITNESS_SET ->
+                excludedGateways = ExclusionRecord.decodeMask(entry.getBuffer(), entry.getPayloadOffset());
         }
         return true;
     }
@@ -132,6 +154,7 @@ public final class ClusterState {
             case SEAL -> phase == HandoffPhase.ANNOUNCED && isOfPlan(entry) && epoch + 1 == plan.handoffEpoch();
             case COMMIT -> phase == HandoffPhase.SEALED && isOfPlan(entry);
             case ABORT -> phase.isPending() && isOfPlan(entry);
+            case WITNESS_SET -> phase != HandoffPhase.SEALED && logsWitnessSet(rulesVersion);
         };
     }
 
@@ -177,6 +200,15 @@ public final class ClusterState {
 
     public ArchiveProgress getArchiveProgress() {
         return archiveProgress;
+    }
+
+    public static boolean logsWitnessSet(int rulesVersion) {
+        return new Rules(rulesVersion).logsWitnessSet();
+    }
+
+    /** Returns the indexes of the gateways that are no witnesses, and so must get no outputs. */
+    public Set<Integer> getExcludedGateways() {
+        return excludedGateways;
     }
 
     public int getAbortedCount() {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.replication.state;
 
+import com.lucerna.exchange.protocol.ExclusionRecord;
+
 /** The kind of a {@link LogEntry}. The order is the encoding, so new kinds go at the end. */
 public enum EntryKind {
     /** The payload is a message list of engine inputs, possibly empty. */
@@ -13,7 +15,9 @@ public enum EntryKind {
     /** Hands the exchange to the announced generation. The payload is the int64 announcement id. */
     COMMIT,
     /** Cancels the handoff. The payload is the int64 announcement id. */
-    ABORT;
+    ABORT,
+    /** The payload is the mask of the gateways that get no outputs from here on, as in an {@link ExclusionRecord}. */
+    WITNESS_SET;
 
     private static final EntryKind[] VALUES = values();
 
@@ -27,6 +31,7 @@ public enum EntryKind {
             case BATCH, EPOCH_END -> 0;
             case ANNOUNCE -> HandoffPlan.ENCODED_BYTES;
             case SEAL, COMMIT, ABORT -> Long.BYTES;
+            case WITNESS_SET -> ExclusionRecord.MASK_BYTES;
         };
     }
 

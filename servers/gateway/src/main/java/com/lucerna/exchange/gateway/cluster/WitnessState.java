@@ -1,5 +1,6 @@
 package com.lucerna.exchange.gateway.cluster;
 
+import com.lucerna.exchange.protocol.ExclusionRecord;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -7,15 +8,21 @@ import java.util.TreeMap;
  * All that the shards of a gateway have witnessed. Each change gives a new state with a higher {@code version}, which counts
  * from the start of the process.
  */
-public record WitnessState(long version, Watermark watermark, ReleasedHash hash, List<GenerationRecord> generations) {
-    public static final WitnessState EMPTY = new WitnessState(0, Watermark.NONE, ReleasedHash.NONE, List.of());
+public record WitnessState(
+        long version,
+        Watermark watermark,
+        ReleasedHash hash,
+        List<GenerationRecord> generations,
+        ExclusionRecord exclusion) {
+    public static final WitnessState EMPTY =
+            new WitnessState(0, Watermark.NONE, ReleasedHash.NONE, List.of(), ExclusionRecord.NONE);
 
     /** The records of earlier generations are dropped beyond this count. */
     public static final int MAX_GENERATION_COUNT = 32;
 
     /** Returns the same content as a state that needs a sync. */
     WitnessState incrementVersion() {
-        return new WitnessState(version + 1, watermark, hash, generations);
+        return new WitnessState(version + 1, watermark, hash, generations, exclusion);
     }
 
     boolean coversEntry(Watermark entry, ReleasedHash entryHash) {
@@ -30,7 +37,8 @@ public record WitnessState(long version, Watermark watermark, ReleasedHash hash,
                         version + 1,
                         entry.isAfter(watermark) ? entry : watermark,
                         hash.coversHash(entryHash) ? hash : entryHash,
-                        generations);
+                        generations,
+                        exclusion);
     }
 
     /** Returns the state that also keeps the promises of {@code record}, which may be this one. */
@@ -42,6 +50,20 @@ public record WitnessState(long version, Watermark watermark, ReleasedHash hash,
             recordsByGeneration.pollFirstEntry();
         }
         List<GenerationRecord> merged = List.copyOf(recordsByGeneration.values());
-        return merged.equals(generations) ? this : new WitnessState(version + 1, watermark, hash, merged);
+        return merged.equals(generations) ? this : new WitnessState(version + 1, watermark, hash, merged, exclusion);
+    }
+
+    /** Returns the state with the later of both records, which also reports the entry of {@code record}. */
+    public WitnessState addExclusion(ExclusionRecord record) {
+        return Watermark.isAfter(
+                        record.generation(),
+                        record.term(),
+                        record.logIndex(),
+                        exclusion.generation(),
+                        exclusion.term(),
+                        exclusion.logIndex())
+                ? new WitnessState(version + 1, watermark, hash, generations, record)
+                        .addGeneration(new GenerationRecord(record.generation(), 0, record.term(), record.logIndex()))
+                : this;
     }
 }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
+import com.lucerna.exchange.protocol.ExclusionRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,7 +22,8 @@ import java.util.zip.CRC32C;
 /**
  * A {@link WitnessState} in one block that is overwritten in place, so that a save never waits for the file system's journal.
  * Each record has four int64 and their CRC-32C, little endian, and lies within one sector, which a power loss leaves old or new.
- * The watermark and the hash come first, and then the generations.
+ * The watermark and the hash come first, then the generations, and then two records in one sector with the
+ * {@link ExclusionRecord}. Those may be absent or damaged, which only makes a recovery need more gateways.
  */
 final class WitnessFile {
     static final String FILE_NAME = "witness-v1";
@@ -31,6 +33,7 @@ final class WitnessFile {
     private static final int VALUE_COUNT = 4;
     private static final int VALUES_BYTES = VALUE_COUNT * Long.BYTES;
     private static final int FIRST_GENERATION_INDEX = 2;
+    private static final int EXCLUSION_INDEX = FIRST_GENERATION_INDEX + WitnessState.MAX_GENERATION_COUNT;
 
     private final Path directory;
     private final Path file;
@@ -62,7 +65,7 @@ final class WitnessFile {
         List<long[]> records = new ArrayList<>();
         for (int index = 0; index < FIRST_GENERATION_INDEX + generationsByIndex.length; index++) {
             int offset = index * RECORD_BYTES;
-            if (block.getInt(offset + VALUES_BYTES) != computeChecksum(offset)) {
+            if (!isIntact(offset)) {
                 return Optional.empty();
             }
             records.add(new long[VALUE_COUNT]);
@@ -80,7 +83,22 @@ final class WitnessFile {
                 state = state.addGeneration(new GenerationRecord((int) values[0], values[1], values[2], values[3]));
             }
         }
-        return Optional.of(state);
+        return Optional.of(state.addExclusion(decodeExclusion()));
+    }
+
+    private boolean isIntact(int offset) {
+        return block.getInt(offset + VALUES_BYTES) == computeChecksum(offset);
+    }
+
+    private ExclusionRecord decodeExclusion() {
+        int offset = EXCLUSION_INDEX * RECORD_BYTES;
+        if (!isIntact(offset) || !isIntact(offset + RECORD_BYTES)) {
+            return ExclusionRecord.NONE;
+        }
+        byte[] mask = new byte[ExclusionRecord.MASK_BYTES];
+        block.get(offset + RECORD_BYTES, mask).position(offset);
+        return new ExclusionRecord(
+                (int) block.getLong(), block.getLong(), block.getLong(), ExclusionRecord.decodeMask(mask));
     }
 
     /** Creates the file if necessary. It must precede {@link #saveState}. */
@@ -119,6 +137,11 @@ final class WitnessFile {
             int index = FIRST_GENERATION_INDEX + assignIndex(record.generation());
             putRecord(index, record.generation(), record.adoptedTerm(), record.term(), record.logIndex());
         }
+        ExclusionRecord exclusion = state.exclusion();
+        putRecord(EXCLUSION_INDEX, exclusion.generation(), exclusion.term(), exclusion.logIndex(), 0);
+        ByteBuffer mask = ByteBuffer.wrap(ExclusionRecord.encodeMask(exclusion.gatewayIndexes()))
+                .order(block.order());
+        putRecord(EXCLUSION_INDEX + 1, mask.getLong(), mask.getLong(), mask.getLong(), mask.getLong());
         return block.array();
     }
 

@@ -65,8 +65,9 @@ public final class CommitSender {
             standbys.requestWitness(0, 0);
             return;
         }
-        if (witnessReport != null) {
-            witnesses.onWitnessReply(witnessReport.witnessedTerm, witnessReport.witnessedIndex, 0);
+        // The report does not name its gateway, which could be an excluded one.
+        if (witnessReport != null && state.getExcludedGateways().isEmpty()) {
+            witnesses.onWitnessReply(witnessReport.witnessedTerm, witnessReport.witnessedIndex);
         }
         if (nowNs - dueNs < 0) {
             return;

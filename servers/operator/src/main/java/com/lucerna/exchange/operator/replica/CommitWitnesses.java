@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.replica;
 
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
@@ -7,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,6 +31,7 @@ public final class CommitWitnesses {
     private final int operatorId;
     private final RaftNode raft;
     private final RaftLog log;
+    private final Replica replica;
     private final ControlEntries controlEntries;
     private final GatewayHashChecker gatewayHashChecker;
 
@@ -48,6 +51,7 @@ public final class CommitWitnesses {
         Arrays.fill(peerEntries, Entry.NONE);
         this.raft = raft;
         this.log = log;
+        this.replica = replica;
         this.controlEntries = replica.getControlEntries();
         gatewayHashChecker = replica.getGatewayHashChecker();
     }
@@ -78,7 +82,19 @@ public final class CommitWitnesses {
         return raft.hasLiveLeader() && isOfCurrentTerm(raft.getCommitIndex()) ? raft.getCommitIndex() : 0;
     }
 
+    /** Returns the gateways that the submitted entries exclude. Their confirmations must not count. */
+    public Set<Integer> getExcludedGateways() {
+        return replica.getSubmittedState().getExcludedGateways();
+    }
+
     public void addAlarms(List<String> alarms, long nowNs) {
+        if (raft.getLeaderId() == operatorId) {
+            getExcludedGateways()
+                    .forEach(
+                            index -> alarms.add(
+                                    Deployment.getGatewayName(index)
+                                            + " was silent and is no witness. It serves again once it and half of all gateways reach the leader."));
+        }
         if (isWaiting && controlEntries.hasWaitingSnapshot() && nowNs - waitStartNs > ALARM_DELAY_NS) {
             alarms.add("The checkpoint waits until a gateway is reachable or every operator has the epoch's end.");
         }
@@ -123,13 +139,19 @@ public final class CommitWitnesses {
         gatewayHashChecker.recordHash(entryTerm, entryIndex, hashPrefix);
     }
 
-    /** Handles a shard's report of the latest entry of this cluster that it knows, and of the cluster that it follows. */
-    public void onWitnessReply(long entryTerm, long entryIndex, int activeGeneration) {
+    /** Handles a shard's report of the cluster that it follows. */
+    public void onSuccessorClaim(int activeGeneration) {
         controlEntries.recordSuccessorClaim(activeGeneration);
+    }
+
+    /** Handles a witness's report of the latest entry of this cluster that it knows. */
+    public void onWitnessReply(long entryTerm, long entryIndex) {
         long index = Math.min(entryIndex, raft.getCommitIndex());
         if (entryTerm == raft.getTerm() && isOfCurrentTerm(index)) {
             isWaiting = false;
-            witnessedEntry = witnessedEntry.selectLater(new Entry(entryTerm, index));
+            // An entry that is not submitted yet may exclude that gateway.
+            witnessedEntry = witnessedEntry.selectLater(
+                    new Entry(entryTerm, Math.min(index, replica.getProgress().getSubmittedIndex())));
             controlEntries.markWitnessed(index);
         }
     }

@@ -54,6 +54,9 @@ public final class ControlEntries {
 
     /** Records a committed entry, which led to {@code state}. */
     void addEntry(long index, LogEntry entry, ClusterState state) {
+        if (entry.getKind() == EntryKind.WITNESS_SET) {
+            return;
+        }
         lastControlIndex = index;
         loggedGeneration = state.getGeneration();
         if (entry.getKind() == EntryKind.EPOCH_END) {

@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.ExclusionRecord;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
@@ -65,6 +66,7 @@ public final class OrderPort extends FrameListener {
     private final Shard[] shards;
     private final @Nullable Shard[] shardsById;
     private final GatewayLeases leases;
+    private final WitnessSet witnessSet;
     private final InputValidator validator = new InputValidator();
     private final DisconnectTimes disconnectTimes = new DisconnectTimes();
     private final FrameWriter writer = new FrameWriter();
@@ -75,6 +77,7 @@ public final class OrderPort extends FrameListener {
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private Consumer<Frame> handoffFrameHandler = _ -> {};
     private BooleanSupplier majorityCheck = () -> false;
+    private Set<Integer> excludedGateways = Set.of();
     private ServingStatus status;
     private long verifiedPosition;
     private long nextStatusNs;
@@ -84,6 +87,7 @@ public final class OrderPort extends FrameListener {
             OperatorSpec spec,
             RaftNode raft,
             Sequencer sequencer,
+            LogAppender appender,
             CommitWitnesses witnesses,
             GatewayReachability gateways,
             LongConsumer abortRequestHandler,
@@ -105,6 +109,7 @@ public final class OrderPort extends FrameListener {
             shardsById[shard.id] = shard;
         }
         leases = new GatewayLeases(shards, sequencer, raft, nowNs);
+        witnessSet = new WitnessSet(shards, raft, sequencer, appender, nowNs);
         status = ServingStatus.createInitial(spec.getGeneration());
         nextStatusNs = nowNs;
     }
@@ -144,6 +149,8 @@ public final class OrderPort extends FrameListener {
         boolean isNewLeader = latest.role() != status.role();
         status = latest;
         nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
+        witnessSet.sampleSilences(!hasPaused && !isReadingPaused, nowNs);
+        witnessSet.advanceChanges(witnesses.getNoticeIndex(), nowNs);
         leases.checkLeases(isNewLeader, !hasPaused && !isReadingPaused, latest.admission(), nowNs);
         for (Shard shard : shards) {
             closeLinkIfUnread(shard);
@@ -186,7 +193,30 @@ public final class OrderPort extends FrameListener {
                 .disconnectRequestId(sequencer.getDisconnectRequestId())
                 .probeId(probeId)
                 .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
+        if (link.getAttachment() instanceof Shard shard && shard.isExcluded) {
+            // A shard of any release asks an operator in this role for nothing.
+            statusEncoder.role(OperatorRole.RECOVERING);
+        }
         writer.send(link, statusEncoder);
+    }
+
+    public WitnessSet getWitnessSet() {
+        return witnessSet;
+    }
+
+    /** Returns the excluded gateways, which get no further result or reply. It must precede each release of outputs. */
+    Set<Integer> applyExclusions() {
+        if (!excludedGateways.equals(witnesses.getExcludedGateways())) {
+            excludedGateways = witnesses.getExcludedGateways();
+            for (Shard shard : shards) {
+                boolean wasExcluded = shard.isExcluded;
+                shard.isExcluded = excludedGateways.contains(shard.getGatewayIndex());
+                if (shard.isExcluded && !wasExcluded) {
+                    shard.closeLink();
+                }
+            }
+        }
+        return excludedGateways;
     }
 
     /** Asks every connected shard to adopt {@code term} and report what it has released. */
@@ -381,20 +411,15 @@ public final class OrderPort extends FrameListener {
                 sequencer.offerDisconnects(shard.id, report, convertDisconnectTimes(frame), length);
             }
             case LinkQueryDecoder.TEMPLATE_ID -> {
-                if (!sequencer.offerRead(link, frame.decode(queryDecoder), frame)) {
+                LinkQueryDecoder query = frame.decode(queryDecoder);
+                if (shard.isExcluded || !sequencer.offerRead(link, query, frame)) {
                     writer.sendEmptyReply(link, queryDecoder.readId());
                 }
             }
             case WitnessReplyDecoder.TEMPLATE_ID -> {
                 WitnessReplyDecoder reply = frame.decode(new WitnessReplyDecoder());
                 if (reply.generation() == spec.getGeneration()) {
-                    raft.onWitnessReport(
-                            shard.id,
-                            reply.term(),
-                            reply.releasedTerm(),
-                            reply.releasedLogIndex(),
-                            reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0);
-                    witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex(), reply.activeGeneration());
+                    handleWitnessReply(shard, reply);
                 } else {
                     handoffFrameHandler.accept(frame);
                 }
@@ -410,6 +435,23 @@ public final class OrderPort extends FrameListener {
             case ShardHelloDecoder.TEMPLATE_ID -> {}
             default -> throw frame.createUnexpectedError();
         }
+    }
+
+    private void handleWitnessReply(Shard shard, WitnessReplyDecoder reply) {
+        byte[] mask = new byte[ExclusionRecord.MASK_BYTES];
+        reply.getExcludedMask(mask, 0, mask.length);
+        shard.exclusionRecord = new ExclusionRecord(
+                reply.generation(), reply.exclusionTerm(), reply.exclusionLogIndex(), ExclusionRecord.decodeMask(mask));
+        raft.onWitnessReport(
+                shard.id,
+                reply.term(),
+                reply.releasedTerm(),
+                reply.releasedLogIndex(),
+                reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0);
+        if (!witnesses.getExcludedGateways().contains(shard.getGatewayIndex())) {
+            witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex());
+        }
+        witnesses.onSuccessorClaim(reply.activeGeneration());
     }
 
     private DirectBuffer convertDisconnectTimes(Frame frame) {

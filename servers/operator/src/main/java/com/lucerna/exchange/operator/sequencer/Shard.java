@@ -1,6 +1,8 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
+import com.lucerna.exchange.protocol.ExclusionRecord;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.OutputsEncoder;
 import com.lucerna.exchange.replication.link.DataFrameBuilder;
 import com.lucerna.exchange.transport.Link;
@@ -29,6 +31,12 @@ final class Shard {
     /** From its last probe reply. Such a shard is heard, but may be unable to answer any client. */
     boolean isDiskUnproven;
 
+    /** Such a shard is no witness, and gets no outputs. */
+    boolean isExcluded;
+
+    /** From its last witness reply on the present or, while there is none, the last link. */
+    ExclusionRecord exclusionRecord = ExclusionRecord.NONE;
+
     Shard(int id, long leaseDurationMs) {
         this.id = id;
         lease = new ShardLease(leaseDurationMs);
@@ -36,7 +44,11 @@ final class Shard {
 
     /** A shard that receives nothing, or cannot sync its disk, still sends frames but answers no client. */
     boolean isServing(long nowNs) {
-        return isHeard && !isDiskUnproven && (reach == null || reach.isReceiving(nowNs));
+        return isHeard && !isExcluded && !isDiskUnproven && (reach == null || reach.isReceiving(nowNs));
+    }
+
+    int getGatewayIndex() {
+        return id / Limits.MAX_SHARDS_PER_GATEWAY;
     }
 
     void closeControlLink() {

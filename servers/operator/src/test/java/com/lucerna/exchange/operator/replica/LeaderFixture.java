@@ -157,7 +157,15 @@ public final class LeaderFixture implements AutoCloseable {
                 new ClusterLogSpace(
                         spec, raft, appender, new LogSpace(() -> logFreeBytes, () -> logBudgetBytes, logBudgetBytes)));
         port = new OrderPort(
-                spec, raft, sequencer, new CommitWitnesses(spec, raft, log, replica), gateways, _ -> {}, () -> {}, 0);
+                spec,
+                raft,
+                sequencer,
+                appender,
+                new CommitWitnesses(spec, raft, log, replica),
+                gateways,
+                _ -> {},
+                () -> {},
+                0);
         releaser = new OutputReleaser(1, raft, replica, pipeline, port, () -> {});
         engine = new EngineAgent(pipeline, new FeedQueries(16), clock, () -> {}, metrics);
         replica.loadState(

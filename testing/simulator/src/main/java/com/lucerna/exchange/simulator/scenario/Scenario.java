@@ -15,7 +15,9 @@ public enum Scenario {
     /** One of a bare majority loses its latest entries while the others that hold them are unreachable. */
     LOST_DISK,
     /** The same in blue or in green, at a step of the handoff. */
-    UPGRADE_WITH_LOST_DISK;
+    UPGRADE_WITH_LOST_DISK,
+    /** Three sites with delays between them. One at a time is lost silently, and survivors restart meanwhile. */
+    SITE_LOSS;
 
     private static final int LOST_DISK_COUNT = 3;
     private static final long MIXED_DURATION_MS = 5_000;
@@ -28,7 +30,7 @@ public enum Scenario {
     /** An upgrade starts from a release's rules, and any other run with those of a new exchange. */
     int getFirstRulesVersion() {
         return switch (this) {
-            case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK -> RulesVersion.CURRENT;
+            case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK, SITE_LOSS -> RulesVersion.CURRENT;
             case UPGRADE, UPGRADE_WITH_LOST_DISK -> RulesVersion.V2;
             case UPGRADE_WITH_MIXED_FAULTS -> RulesVersion.V3;
         };
@@ -48,6 +50,7 @@ public enum Scenario {
                 }
             }
             case UPGRADE_WITH_LOST_DISK -> Upgrades.runWithLostDisk(simulation);
+            case SITE_LOSS -> new Sites(simulation).runSiteLosses();
         }
     }
 }

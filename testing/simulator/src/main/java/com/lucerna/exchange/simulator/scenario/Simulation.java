@@ -75,8 +75,14 @@ public final class Simulation {
     /** Runs one seed. With {@code trace}, it prints each fault, start and login. */
     public static RunResult runScenario(
             long seed, Scenario scenario, PlantedBug plantedBug, @Nullable PrintWriter trace) {
+        Shape shape = Shape.drawShape(seed);
         return runScript(
-                seed, Shape.drawShape(seed), scenario.getFirstRulesVersion(), plantedBug, trace, simulation -> {
+                seed,
+                scenario == Scenario.SITE_LOSS ? Sites.extendShape(shape) : shape,
+                scenario.getFirstRulesVersion(),
+                plantedBug,
+                trace,
+                simulation -> {
                     simulation.workload.setTrading(true);
                     scenario.runOn(simulation);
                 });

@@ -14,6 +14,7 @@ import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationEncoder;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
 
     /** The fields of the message. */
     private record LossDeclaration(int operatorId, int gatewayIndex, boolean areArchivesLost) {}
+
+    private record CertifiedEpoch(int generation, long epoch, long inputPosition) {}
 
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
@@ -66,10 +69,15 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                     + "; 'lucerna cluster status' names the servers that they wait for");
         }
         if (!declaration.areArchivesLost()) {
-            HttpRegistry.createClient(deployment)
-                    .findLatestCheckpoint()
-                    .map(CheckpointCertificate::checkpoint)
-                    .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));
+            try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+                registry.findLatestCheckpoint()
+                        .map(CheckpointCertificate::checkpoint)
+                        .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));
+            } catch (RegistryUnavailableException _) {
+                checkCertifiedEpochIsHeld(waitingOperators, initialStatuses);
+                System.out.println(
+                        "The registry does not answer, so only the operators' certificates were checked. If the registry has a later checkpoint, settlement will need 'lucerna restore'.");
+            }
         }
         String waitingNames =
                 String.join(", ", waitingOperators.stream().map(Node::getName).toList());
@@ -119,6 +127,14 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
      * earlier one retires, and a later one trades only after a COMMIT entry that follows {@code registered}.
      */
     static void checkEpochIsHeld(Checkpoint registered, List<Node> waitingOperators, Map<Node, JsonNode> statuses) {
+        checkEpochIsHeld(
+                new CertifiedEpoch(registered.generation(), registered.epoch(), registered.inputPosition()),
+                waitingOperators,
+                statuses);
+    }
+
+    private static void checkEpochIsHeld(
+            CertifiedEpoch registered, List<Node> waitingOperators, Map<Node, JsonNode> statuses) {
         List<Node> continuingOperators = waitingOperators.stream()
                 .filter(node -> node.generation() == registered.generation())
                 .toList();
@@ -144,6 +160,20 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                         : "restart the waiting operators, so that they load it from "
                                 + String.join(" or ", holderNames))
                 + ", or run 'lucerna restore' with an archive or a later backup");
+    }
+
+    /** The same check against the latest certificate of each operator that answers. */
+    static void checkCertifiedEpochIsHeld(List<Node> waitingOperators, Map<Node, JsonNode> statuses) {
+        statuses.forEach((node, status) -> {
+            JsonNode snapshots = status.path("snapshots");
+            var certified = new CertifiedEpoch(
+                    node.generation(),
+                    snapshots.path("certifiedEpoch").asLong(0),
+                    snapshots.path("certifiedPosition").asLong(0));
+            if (certified.epoch() > 0) {
+                checkEpochIsHeld(certified, waitingOperators, statuses);
+            }
+        });
     }
 
     private List<Node> listWaitingOperators(Map<Node, JsonNode> statuses) {

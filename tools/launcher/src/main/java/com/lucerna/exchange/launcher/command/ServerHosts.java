@@ -24,7 +24,7 @@ record ServerHosts(List<String> operators, List<String> gateways, List<String> r
     /** Throws unless these servers can lose any one site of {@code layout}. Without an archive, no operator waits for one. */
     void checkSiteLoss(SiteLayout layout) {
         layout.checkMajority("operators", operators);
-        layout.checkSurvivors("gateways", gateways, 1);
+        layout.checkMajority("gateways", gateways);
         layout.checkSurvivors("archives", archives, Math.min(1, archives.size()));
         layout.checkMajority("registry replicas", registries);
     }

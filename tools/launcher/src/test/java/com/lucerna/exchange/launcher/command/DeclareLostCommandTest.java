@@ -23,7 +23,13 @@ class DeclareLostCommandTest {
         return JsonMapper.shared()
                 .valueToTree(Map.of(
                         "snapshots",
-                        Map.of("savedEpoch", savedEpoch, "certifiedEpoch", REGISTERED.epoch()),
+                        Map.of(
+                                "savedEpoch",
+                                savedEpoch,
+                                "certifiedEpoch",
+                                REGISTERED.epoch(),
+                                "certifiedPosition",
+                                REGISTERED.inputPosition()),
                         "execution",
                         Map.of("isLoaded", true, "position", 10 * loadedEpoch)));
     }
@@ -63,6 +69,14 @@ class DeclareLostCommandTest {
     void refusesIfTheSnapshotIsSavedButNotLoaded() {
         assertThatThrownBy(() -> checkStatuses(createStatus(9, 8), FIRST, createStatus(0, 0)))
                 .hasMessageContaining("load it from operator-1-1");
+    }
+
+    @Test
+    void checksTheOperatorsCertificatesWithoutTheRegistry() {
+        DeclareLostCommand.checkCertifiedEpochIsHeld(List.of(FIRST), Map.of(FIRST, createStatus(9, 9)));
+        assertThatThrownBy(() ->
+                        DeclareLostCommand.checkCertifiedEpochIsHeld(List.of(FIRST), Map.of(FIRST, createStatus(8, 8))))
+                .hasMessageContaining("epoch=9");
     }
 
     @Test

@@ -24,7 +24,7 @@ import picocli.CommandLine;
 class InitCommandTest {
     private static final String SITES = "--site a=127.0.0.1 --site b=127.0.0.2 --site c=127.0.0.3";
     private static final String OPERATORS = " --operators 127.0.0.3,127.0.0.2,127.0.0.1";
-    private static final String GATEWAYS = " --gateways 127.0.0.1,127.0.0.3";
+    private static final String GATEWAYS = " --gateways 127.0.0.1,127.0.0.3,127.0.0.2";
 
     @TempDir
     private Path directory;

@@ -1,0 +1,49 @@
+# Changing the witness set through the log
+
+**Problem.** A recovery needs every operator or every gateway. A lost site takes one of each, so one more restart stopped trading
+until the site returned, although three of five operators and two gateways were up.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| End the wait after a timeout | It [lost acknowledged orders](bugs/kb02-old-disk-trusted-after-timeout.md) |
+| Read the set from the recovering operator's log | A rolled-back log has an exclusion and lacks the readmission |
+| Sync every release on a majority of the gateways | A further round trip between sites for every order |
+| Keep the set only on the gateways | A new leader would need half of them before its first release |
+| Log the set, and trust the newest record on any gateway | It works with two gateways. But one wiped disk can hide a readmission, and after the last witness fails, the other gateway cannot serve |
+| Log the set, and require the records of a majority of the gateways | Chosen. A missing record only makes recovery wait. It needs three gateways |
+
+[Recovery](../docs/recovery.md#excluded-gateways) describes the protocol. Its invariant: if a majority's records name a gateway, one of
+them has an entry at or after all that the gateway has released. The gateways that confirm a readmission intersect every majority, and only a later
+record replaces theirs. Operators enforce an exclusion, so it also holds for a gateway of an earlier release. Such a gateway stores no record.
+
+Two other paths had to respect an exclusion, and were found by reading. An excluded gateway must not count as the witness of an epoch end, and a standby
+cluster's report of a witness does not say which gateway that was.
+
+A command that adds or removes gateways can use the same entry, with the gateway excluded during the change. The number of gateways
+defines the majority, so it would then have to be logged too.
+
+## The model
+
+The [release rule's search](release-rule.md#the-model) got two further gateways, entries that exclude or readmit the first, and notices with any delay.
+It has 3 operators, 3 entries and 2 elections, starts with a committed exclusion, and has one outage, in which the old leader can keep running.
+A recovery asks the two gateways in a fixed order. Shards, generations and rollbacks of gateways are not modelled.
+
+| Case | Result | Million states |
+| --- | --- | --- |
+| One rollback; the excluded gateway can lose its unsynced state | Pass | 13.8 |
+| Two rollbacks; it keeps that state, and recovery relies on gateways | Pass | 86.4 |
+| Readmission without a confirmation | Loss | |
+| The other gateways do not adopt the recovery's term | Loss | |
+| The record's entry is not part of the vote floor | Loss | |
+| One record is enough | Loss | |
+| Operators serve an excluded gateway | Loss | |
+
+Searches from an empty log with any number of outages were stopped at 60 million states, without a violation.
+
+## Cost
+
+- While an excluded gateway is the only one of three that runs, orders are refused. It used to serve. The other two may still hold records that name it.
+- A restart in the 5 s before the exclusion still waits for the site, or for `declare-lost`.
+- With three gateways or more, each syncs one record in each term. The order path gains one comparison of two sets for each entry.

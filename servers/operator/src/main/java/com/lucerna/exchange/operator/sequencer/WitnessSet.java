@@ -1,0 +1,164 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.protocol.ExclusionRecord;
+import com.lucerna.exchange.protocol.sbe.ExclusionNoticeEncoder;
+import com.lucerna.exchange.replication.link.FrameWriter;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.HandoffPhase;
+import com.lucerna.exchange.replication.state.LogEntry;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Excludes a silent minority of the gateways from the witnesses through the log, and readmits them (journal/witness-set.md).
+ *
+ * <p>A recovery does without a gateway if the {@link ExclusionRecord}s of a majority of the gateways name it. So a leader names
+ * a gateway only after its exclusion is committed, and readmits it only once no such majority can remain. Timeouts only start a
+ * change, so safety does not depend on them.
+ */
+public final class WitnessSet {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessSet.class);
+
+    /** An idle shard sends a frame every second. */
+    private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Shard[] shards;
+    private final int gatewayCount;
+    private final RaftNode raft;
+    private final Sequencer sequencer;
+    private final LogAppender appender;
+    private final FrameWriter writer = new FrameWriter();
+    private final long[] silencesNs;
+    private final boolean[] wasEverHeard;
+    private ExclusionRecord sentRecord = ExclusionRecord.NONE;
+    private long lastChangeIndex;
+    private long lastSampleNs;
+
+    WitnessSet(Shard[] shards, RaftNode raft, Sequencer sequencer, LogAppender appender, long nowNs) {
+        this.shards = shards;
+        this.raft = raft;
+        this.sequencer = sequencer;
+        this.appender = appender;
+        gatewayCount = shards[shards.length - 1].getGatewayIndex() + 1;
+        silencesNs = new long[gatewayCount];
+        wasEverHeard = new boolean[gatewayCount];
+        lastSampleNs = nowNs;
+    }
+
+    /** Returns whether a majority of the gateways name {@code gatewayIndex} in the last replies of all their shards. */
+    public boolean isExclusionProven(int gatewayIndex, Set<Integer> answeredShardIds) {
+        return isMajorityWithout(shard -> !answeredShardIds.contains(shard.id)
+                || !shard.exclusionRecord.gatewayIndexes().contains(gatewayIndex));
+    }
+
+    /** Returns whether the gateways that have no shard which {@code isOmitted} are a majority. */
+    private boolean isMajorityWithout(Predicate<Shard> isOmitted) {
+        return 2
+                        * Arrays.stream(shards)
+                                .filter(isOmitted)
+                                .mapToInt(Shard::getGatewayIndex)
+                                .distinct()
+                                .count()
+                < gatewayCount;
+    }
+
+    /** {@code wasReading} tells whether this operator has run and read the shards' links since the previous call. */
+    void sampleSilences(boolean wasReading, long nowNs) {
+        for (int index = 0; wasReading && index < gatewayCount; index++) {
+            silencesNs[index] += nowNs - lastSampleNs;
+        }
+        lastSampleNs = nowNs;
+        for (Shard shard : shards) {
+            if (shard.isHeard) {
+                silencesNs[shard.getGatewayIndex()] = 0;
+                wasEverHeard[shard.getGatewayIndex()] = true;
+            }
+        }
+    }
+
+    /** On the leader, takes the next step of each change. {@code commitIndex} is of the current term, or 0. */
+    void advanceChanges(long commitIndex, long nowNs) {
+        if (sentRecord.term() != raft.getTerm()) {
+            sentRecord = ExclusionRecord.NONE;
+            lastChangeIndex = raft.getTermStartIndex();
+        }
+        ClusterState state = appender.getProjectedState();
+        if (gatewayCount <= 2
+                || commitIndex < lastChangeIndex
+                || !appender.isActiveLeader()
+                || state.getPhase() == HandoffPhase.SEALED
+                || !ClusterState.logsWitnessSet(state.getRulesVersion())) {
+            return;
+        }
+        Set<Integer> excluded = state.getExcludedGateways();
+        Set<Integer> named =
+                selectGateways(index -> excluded.contains(index) && (isSilent(index) || !wasEverHeard[index]));
+        if (sentRecord.equals(ExclusionRecord.NONE) || !named.equals(sentRecord.gatewayIndexes())) {
+            // The log index orders the records of a term.
+            if (commitIndex == sentRecord.logIndex()) {
+                sequencer.requestBatch();
+                return;
+            }
+            sentRecord = new ExclusionRecord(state.getGeneration(), raft.getTerm(), commitIndex, named);
+        }
+        sendRecord();
+        Set<Integer> retained = selectGateways(index -> excluded.contains(index) && !canReadmit(index));
+        Set<Integer> extended = selectGateways(index -> retained.contains(index) || isSilent(index));
+        Set<Integer> next = 2 * extended.size() < gatewayCount ? extended : retained;
+        if (!next.equals(excluded) && appender.hasCapacity() && !sequencer.isLogStalled(nowNs)) {
+            appendChange(next, state.getTimeMs());
+        }
+    }
+
+    private boolean isSilent(int gatewayIndex) {
+        return silencesNs[gatewayIndex] >= SILENCE_TIMEOUT_NS;
+    }
+
+    /** The shards of a gateway share one record, so the reply of any shows that the gateway has replaced an earlier one. */
+    private boolean canReadmit(int gatewayIndex) {
+        return !sentRecord.gatewayIndexes().contains(gatewayIndex)
+                && !isMajorityWithout(
+                        shard -> shard.getGatewayIndex() == gatewayIndex || shard.exclusionRecord.equals(sentRecord));
+    }
+
+    private Set<Integer> selectGateways(IntPredicate isSelected) {
+        return IntStream.range(0, gatewayCount)
+                .filter(isSelected)
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private void sendRecord() {
+        ExclusionNoticeEncoder notice = writer.begin(new ExclusionNoticeEncoder())
+                .generation(sentRecord.generation())
+                .term(sentRecord.term())
+                .logIndex(sentRecord.logIndex())
+                .putExcludedMask(
+                        ExclusionRecord.encodeMask(sentRecord.gatewayIndexes()), 0, ExclusionRecord.MASK_BYTES);
+        for (Shard shard : shards) {
+            if (shard.link != null && !shard.exclusionRecord.equals(sentRecord)) {
+                writer.send(shard.link, notice);
+            }
+        }
+    }
+
+    private void appendChange(Set<Integer> excluded, long timeMs) {
+        var entry = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + ExclusionRecord.MASK_BYTES]);
+        entry.putBytes(LogEntry.HEADER_BYTES, ExclusionRecord.encodeMask(excluded));
+        if (appender.appendEntry(EntryKind.WITNESS_SET, timeMs, entry, 0, entry.capacity())) {
+            lastChangeIndex = appender.getLastAppendedIndex();
+            LOG.info("Changing the witness set at logIndex={} to excludedGateways={}", lastChangeIndex, excluded);
+        }
+    }
+}

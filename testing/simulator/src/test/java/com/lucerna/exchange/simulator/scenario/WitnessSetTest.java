@@ -1,0 +1,118 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.OutputsDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
+import com.lucerna.exchange.simulator.cluster.GatewayServer;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.Shape;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Gateway 0 is excluded from the witnesses in each test. */
+class WitnessSetTest {
+    private static final Set<Short> OUTPUT_TEMPLATE_IDS =
+            Set.of(OutputsDecoder.TEMPLATE_ID, StreamRecordsDecoder.TEMPLATE_ID, LinkReplyDecoder.TEMPLATE_ID);
+
+    private static void assertPasses(int operatorCount, Consumer<Simulation> script) {
+        Scripts.assertPassesUntraced(
+                new Shape(operatorCount, List.of(1, 2, 1), 2_000, 100_000, 300_000, 16 << 20, 40), simulation -> {
+                    simulation.waitUntilHealthy();
+                    simulation.workload.setTrading(true);
+                    script.accept(simulation);
+                    new Sites(simulation).waitForAllWitnesses();
+                });
+    }
+
+    private static Runnable injectOnOtherGateways(Simulation simulation, Function<GatewayServer, Runnable> fault) {
+        return FaultInjector.combineActions(
+                simulation.gateways.stream().skip(1).map(fault).toList());
+    }
+
+    private static AtomicLong countOutputFrames(Simulation simulation) {
+        var frameCount = new AtomicLong();
+        List<?> operatorHosts = simulation.getActiveCluster().listHosts();
+        simulation.environment.fabric().addObserver((source, target, buffer, offset, _) -> {
+            if (target.equals(simulation.gateways.getFirst().getHost())
+                    && operatorHosts.contains(source)
+                    && OUTPUT_TEMPLATE_IDS.contains((short) Messages.getTemplateId(buffer, offset))) {
+                frameCount.incrementAndGet();
+            }
+        });
+        return frameCount;
+    }
+
+    @Test
+    void resumesAfterAPowerLossOfBothSurvivingSites() {
+        assertPasses(5, simulation -> {
+            var sites = new Sites(simulation);
+            Runnable restoreSite = sites.cutPower(0);
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS + 6_000);
+            FaultInjector.combineActions(List.of(sites.cutPower(1), sites.cutPower(2)))
+                    .run();
+            assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
+            assertThat(Scripts.getLeader(simulation).createReport().alarms())
+                    .as("the exclusion, loaded from a snapshot")
+                    .anyMatch(alarm -> alarm.startsWith("gateway-0"));
+            restoreSite.run();
+        });
+    }
+
+    @Test
+    void excludedGatewayGetsNoOutputsUntilAnotherHasDroppedItsRecord() {
+        assertPasses(3, simulation -> {
+            Runnable startExcluded = simulation.gateways.getFirst().kill();
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            Runnable startSecond = simulation.gateways.get(1).kill();
+            Runnable startThird = simulation.gateways.get(2).kill();
+            AtomicLong frameCount = countOutputFrames(simulation);
+            startExcluded.run();
+            simulation.runForMs(8_000);
+            assertThat(frameCount).hasValue(0);
+            startSecond.run();
+            simulation.runForMs(2_000);
+            assertThat(frameCount).hasPositiveValue();
+            startThird.run();
+        });
+    }
+
+    /** Gateway 2 misses the readmission, so its record still names gateway 0, which alone releases the later orders. */
+    @Test
+    void staleRecordDoesNotHideARollback() {
+        assertPasses(3, simulation -> {
+            Runnable startExcluded = simulation.gateways.getFirst().kill();
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            Runnable startStale = simulation.gateways.get(2).kill();
+            startExcluded.run();
+            simulation.runForMs(1_000);
+            Runnable startOthers = injectOnOtherGateways(simulation, GatewayServer::kill);
+            simulation.waitUntilHealthy();
+
+            OperatorServer holder = Scripts.getLeader(simulation);
+            List<OperatorServer> followers = Scripts.listFollowers(simulation);
+            simulation.getActiveCluster().saveDiskImages();
+            Runnable startLagging = followers.getLast().kill();
+            simulation.workload.placeRestingOrders(3);
+            simulation.environment.executions().allowRevokedCommits();
+            Runnable startHolder = holder.kill();
+            Runnable startReleaser = simulation.gateways.getFirst().kill();
+            followers.getFirst().rollBackDisks(2).run();
+            List.of(startLagging, startStale, startOthers).forEach(Runnable::run);
+            simulation.runForMs(6_000);
+
+            assertThat(simulation.getActiveCluster().listReports()).hasSize(2).allSatisfy(report -> {
+                assertThat(report.log().leaderId()).isNegative();
+                assertThat(report.awaitedServers()).contains("gateway-0");
+            });
+            startHolder.run();
+            startReleaser.run();
+        });
+    }
+}
