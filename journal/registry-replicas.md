@@ -23,7 +23,7 @@ The two had 26 recorded bugs. Most were a kind of row that the receipts did not 
   the check that a restart had. An operator's receipts form one chain, so two entries of one number cannot both get a majority.
   The cost: if one replica is lost and another is rolled back, reads can be old until the first operator presents its receipt.
 - **A read costs one round trip** to a second replica. A lease would let a paused leader answer from old tables.
-- **The first replica leads when it can.** Released servers know only its address. Forwarding would have to carry the caller's certificate and its revocation.
+- **The replica that most operators reach leads,** and the first in a tie. Released servers know only its address. Forwarding would have to carry the caller's certificate and its revocation.
 - **One machine has one replica,** and no Raft. Its mirror was on the same disk, and the operators' copies cover the loss of that directory.
 - **An operator's copy is not truncated.** Any window brings back the lossy case. It stops at the volume's free space instead, which stops transfers and not trading.
   It grew by 350 bytes for each funding.
@@ -54,8 +54,9 @@ Three alternating runs without faults. The operators' polls dominate a single tr
 - The first leader of a new exchange could have an empty journal, because the others joined before the first replica had created it. That one now answers no peer until then.
 - A copy that ended at the peer's length missed a different history of equal or greater length. It now also checks the peer's head.
 - The other replicas read the wallet secret from the first one's key directory. Only the test with separate directories showed that.
+- At first the first replica always led. After its move to a new host, the running operators did not know its address, and every transfer was refused.
 
 ## Not done
 
-A leader that reaches its peers but no operator keeps leading, and refuses transfers with an alarm. The simulator runs one replica and the return of
+The product grew by about 350 lines: 2,000 went, and the Raft node needs links, chunked records and read probes. The simulator runs one replica and the return of
 entries; the replicas' Raft is tested only on real sockets.

@@ -24,10 +24,14 @@ final class FailoverClient implements AutoCloseable {
     /** The time after a failure in which the other replicas can elect a leader. */
     private static final long ELECTION_WAIT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A replica learns from these probes which operators reach it. */
+    private static final long IDLE_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<JsonHttpClient> replicas;
     private final Set<JsonHttpClient> probedReplicas = ConcurrentHashMap.newKeySet();
     private volatile JsonHttpClient leader;
+    private volatile long lastProbeNs = System.nanoTime();
 
     FailoverClient(List<URI> baseUris, SSLContext sslContext) {
         replicas = baseUris.stream()
@@ -52,6 +56,9 @@ final class FailoverClient implements AutoCloseable {
     private <T> T callLeader(Function<JsonHttpClient, T> request) {
         if (replicas.size() == 1) {
             return request.apply(leader);
+        }
+        if (System.nanoTime() - lastProbeNs >= IDLE_PROBE_INTERVAL_NS) {
+            probeOthers(leader);
         }
         try {
             return callWithFailover(request);
@@ -109,6 +116,7 @@ final class FailoverClient implements AutoCloseable {
 
     /** Keeps at most one probe in flight to each replica. */
     private void probeOthers(JsonHttpClient target) {
+        lastProbeNs = System.nanoTime();
         for (JsonHttpClient replica : replicas) {
             if (!replica.equals(target) && probedReplicas.add(replica)) {
                 executor.execute(() -> {

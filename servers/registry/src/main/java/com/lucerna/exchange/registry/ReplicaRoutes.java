@@ -24,6 +24,7 @@ record ReplicaRoutes(StoredRegistry stored) implements Routes {
 
     @Override
     public Object handleRequest(Object source, String method, URI uri, InputStream body) {
+        ConfirmingRoutes.findPeer(source, PeerIdentity.Role.OPERATOR).ifPresent(stored.getReplication()::recordContact);
         Matcher path = RegistryRoutes.matchPath(uri);
         return switch (RegistryRoutes.formatRoute(method, path)) {
             case "GET head" -> getJournal(source).getHead();

@@ -112,6 +112,20 @@ class ReplicatedRegistryTest {
     }
 
     @Test
+    void leaderThatNoOperatorReachesHandsOver() {
+        startAndFundVault();
+        cluster.issueCertificate("operator", new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0), List.of());
+
+        try (var operator = new JsonHttpClient(
+                RegistryReplicas.listReplicas(cluster.deployment).getLast().createUri(),
+                RegistryTls.createClientContext(cluster.deployment, "operator"))) {
+            cluster.waitUntil("the replica that the operator reaches leads", operator::isLeader);
+        }
+
+        checkTransfers();
+    }
+
+    @Test
     void emptyDiskFormsNoMajorityWithAReplicaThatIsBehind() {
         startAndFundVault();
         cluster.stopReplicas(0);

@@ -10,6 +10,7 @@ import com.lucerna.exchange.registry.journal.JournalHead;
 import com.lucerna.exchange.settlement.JsonHttpClient;
 import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +111,14 @@ public final class RaftJournal implements Journal, Replication {
     public long confirmLeaderTerm() {
         long term = getLeaderTerm();
         return term != NO_TERM && Objects.requireNonNull(agent).confirmTerm(term) ? term : NO_TERM;
+    }
+
+    @Override
+    public void recordContact(PeerIdentity operator) {
+        ReplicaAgent running = agent;
+        if (running != null) {
+            running.recordContact(operator);
+        }
     }
 
     @Override

@@ -13,6 +13,7 @@ import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.BootClock;
+import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.nio.ByteBuffer;
@@ -21,9 +22,11 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,8 +49,8 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     /** Covers five round trips between distant sites, and leaves most of 5 s for the clients to find the new leader. */
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
 
-    /** The servers and clients of earlier releases know only this replica's address. */
-    private static final int PREFERRED_LEADER_ID = 0;
+    /** An operator probes each replica once a second. */
+    private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long TRANSFER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -71,6 +74,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
             Thread.ofPlatform().name("registry-applier").daemon().factory());
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final UnsafeBuffer chunk = new UnsafeBuffer(new byte[RecordApplier.CHUNK_HEADER_BYTES + MAX_CHUNK_BYTES]);
+    private final Map<PeerIdentity, Long> contactTimesNs = new ConcurrentHashMap<>();
     private final SegmentedLog log;
     private final ReplicaLinks links;
     private final RaftNode raft;
@@ -132,6 +136,10 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         return termination.isDone() ? Replication.NO_TERM : leaderTerm;
     }
 
+    void recordContact(PeerIdentity operator) {
+        contactTimesNs.put(operator, System.nanoTime());
+    }
+
     boolean isReady() {
         return isReady && !termination.isDone();
     }
@@ -184,7 +192,8 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         }
         applier.applyRecords();
         raft.setElectable(applier.isHealthy());
-        probes.setElectable(replicaId, applier.isHealthy());
+        contactTimesNs.values().removeIf(timeNs -> System.nanoTime() - timeNs > CONTACT_TIMEOUT_NS);
+        probes.setPriority(replicaId, applier.isHealthy() ? contactTimesNs.size() : TermProbes.UNELECTABLE);
         leaderTerm = applier.getVerifiedIndex() >= raft.getTermStartIndex() ? raft.getTerm() : Replication.NO_TERM;
         isReady = applier.isHealthy() && raft.isRecovered() && raft.hasLiveLeader() && applier.getVerifiedIndex() > 0;
         if (proposal != null) {
@@ -220,16 +229,21 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         }
     }
 
+    /** The leader needs the operators' receipts. The first replica wins a tie, because earlier releases know only its address. */
     private void transferToPreferredLeader() {
-        if (replicaId != PREFERRED_LEADER_ID
-                && raft.isSyncingVoter(PREFERRED_LEADER_ID)
-                && probes.isElectable(PREFERRED_LEADER_ID)
-                && raft.getMatchIndex(PREFERRED_LEADER_ID) == raft.getLastIndex()
-                && System.nanoTime() - nextTransferNs >= 0) {
-            nextTransferNs = System.nanoTime() + TRANSFER_INTERVAL_NS;
-            // Only its next reply allows another attempt.
-            probes.setElectable(PREFERRED_LEADER_ID, false);
-            raft.transferLeadership(PREFERRED_LEADER_ID, "handed over to the first replica");
+        if (leaderTerm == Replication.NO_TERM || System.nanoTime() - nextTransferNs < 0) {
+            return;
+        }
+        for (int peerId = 0; peerId < RegistryReplicas.REPLICATED_COUNT; peerId++) {
+            int minPriority = probes.getPriority(replicaId) + (peerId == 0 ? 0 : 1);
+            if (peerId != replicaId
+                    && probes.getPriority(peerId) >= Math.max(0, minPriority)
+                    && raft.isSyncingVoter(peerId)
+                    && raft.getMatchIndex(peerId) == raft.getLastIndex()) {
+                nextTransferNs = System.nanoTime() + TRANSFER_INTERVAL_NS;
+                raft.transferLeadership(peerId, "handed over to a preferred replica");
+                return;
+            }
         }
     }
 
@@ -247,7 +261,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
 
     @Override
     public void onLinkClosed(int peerId) {
-        probes.setElectable(peerId, false);
+        probes.setPriority(peerId, TermProbes.UNELECTABLE);
         raft.onLinkClosed(peerId);
     }
 

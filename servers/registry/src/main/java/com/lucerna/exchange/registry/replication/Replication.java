@@ -1,6 +1,7 @@
 package com.lucerna.exchange.registry.replication;
 
 import com.lucerna.exchange.registry.journal.Journal;
+import com.lucerna.exchange.transport.PeerIdentity;
 
 /** The relation of one replica to the others. The defaults are those of a registry with one replica. Thread-safe. */
 public interface Replication {
@@ -33,6 +34,9 @@ public interface Replication {
     default long confirmLeaderTerm() {
         return getLeaderTerm();
     }
+
+    /** Records a request of {@code operator}. The replica that most operators reach is the leader. */
+    default void recordContact(PeerIdentity operator) {}
 
     /** Returns whether this replica votes, knows a leader and has an intact journal. */
     default boolean isReady() {

@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.RaftConfig;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftTransport;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,15 +16,17 @@ import org.agrona.concurrent.UnsafeBuffer;
  * also keep idle links open. Only the network's thread uses it.
  */
 final class TermProbes {
+    static final int UNELECTABLE = -1;
+
     private static final long IDLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A message is an int32 type, an int64 round, the sender's int64 term, and 1 if it is electable. No Raft header equals a type. */
+    /** A message is an int32 type, an int64 round, the sender's int64 term, and its int8 priority. No Raft header equals a type. */
     private static final int REQUEST_TYPE = 0;
 
     private static final int REPLY_TYPE = 1;
     private static final int ROUND_OFFSET = 4;
     private static final int TERM_OFFSET = 12;
-    private static final int ELECTABLE_OFFSET = 20;
+    private static final int PRIORITY_OFFSET = 20;
     private static final int MESSAGE_BYTES = 21;
 
     private record Waiter(long term, long round, CompletableFuture<Boolean> result) {}
@@ -33,7 +36,7 @@ final class TermProbes {
     private final RaftTransport transport;
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[MESSAGE_BYTES]);
     private final List<Waiter> waiters = new ArrayList<>();
-    private final boolean[] isElectableById;
+    private final byte[] priorities;
     private long round;
     private long nextRoundNs = System.nanoTime();
 
@@ -41,7 +44,8 @@ final class TermProbes {
         this.config = config;
         this.raft = raft;
         this.transport = transport;
-        isElectableById = new boolean[config.nodeCount()];
+        priorities = new byte[config.nodeCount()];
+        Arrays.fill(priorities, (byte) UNELECTABLE);
     }
 
     /** Completes {@code result} with whether a majority is still in {@code term} after this call. */
@@ -50,12 +54,13 @@ final class TermProbes {
         nextRoundNs = System.nanoTime();
     }
 
-    boolean isElectable(int replicaId) {
-        return isElectableById[replicaId];
+    /** Returns the number of operators that reach a replica, or {@link #UNELECTABLE}. */
+    int getPriority(int replicaId) {
+        return priorities[replicaId];
     }
 
-    void setElectable(int replicaId, boolean isElectable) {
-        isElectableById[replicaId] = isElectable;
+    void setPriority(int replicaId, int priority) {
+        priorities[replicaId] = (byte) Math.min(priority, Byte.MAX_VALUE);
     }
 
     void sendProbes(long leaderTerm) {
@@ -78,7 +83,7 @@ final class TermProbes {
         } else if (type == REPLY_TYPE) {
             long repliedRound = buffer.getLong(offset + ROUND_OFFSET);
             long peerTerm = buffer.getLong(offset + TERM_OFFSET);
-            setElectable(peerId, buffer.getByte(offset + ELECTABLE_OFFSET) != 0);
+            setPriority(peerId, buffer.getByte(offset + PRIORITY_OFFSET));
             // One peer and this replica are a majority of three.
             waiters.removeIf(waiter -> waiter.round() <= repliedRound
                     && waiter.term() == peerTerm
@@ -92,7 +97,7 @@ final class TermProbes {
         message.putInt(0, type);
         message.putLong(ROUND_OFFSET, messageRound);
         message.putLong(TERM_OFFSET, raft.getTerm());
-        message.putByte(ELECTABLE_OFFSET, (byte) (isElectable(config.nodeId()) ? 1 : 0));
+        message.putByte(PRIORITY_OFFSET, priorities[config.nodeId()]);
         transport.sendControl(peerId, message, 0, MESSAGE_BYTES);
     }
 }

@@ -107,6 +107,7 @@ final class SeparateHostsTest {
 
     private void checkAbortWithoutTwoReplicas() {
         hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade announce --epoch 1000");
+        hosts.waitForStage(UpgradeStatus.Stage.ANNOUNCED);
         hosts.getCluster("registry-1").close();
         hosts.getCluster("registry-2").close();
 
