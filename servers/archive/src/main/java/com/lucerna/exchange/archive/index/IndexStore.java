@@ -21,6 +21,10 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.Env;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TtlDB;
 import org.rocksdb.WriteBatch;
@@ -51,6 +55,21 @@ public final class IndexStore implements AutoCloseable {
     /** Spreads the writeback of new files, which would otherwise delay other users of the disk. */
     private static final int BYTES_PER_SYNC = 64 << 10;
 
+    /**
+     * RocksDB adapts the rate of flushes and compactions to the demand, from a twentieth of this. With the paced deletions, a
+     * log's sync on the same disk waits for one small write or discard at a time.
+     */
+    private static final long MAX_WRITE_BYTES_PER_SECOND = 800 << 20;
+
+    private static final long REFILL_PERIOD_US = 1_000;
+    private static final long DELETE_BYTES_PER_SECOND = 128 << 20;
+    private static final long DELETE_CHUNK_BYTES = 1 << 20;
+
+    /** Files are deleted at once while those that await deletion exceed this multiple of the index's size. */
+    private static final double MAX_TRASH_RATIO = 1;
+
+    private final RateLimiter rateLimiter;
+    private final SstFileManager fileManager;
     private final LRUCache cache;
     private final Options options;
     private final WriteOptions writeOptions;
@@ -91,6 +110,7 @@ public final class IndexStore implements AutoCloseable {
                         .toSeconds());
         cache = new LRUCache(CACHE_BYTES);
         writeOptions = new WriteOptions().setDisableWAL(true);
+        rateLimiter = new RateLimiter(MAX_WRITE_BYTES_PER_SECOND, REFILL_PERIOD_US, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.WRITES_ONLY, /* autoTune= */ true);
         options = new Options()
                 .setCreateIfMissing(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -106,10 +126,14 @@ public final class IndexStore implements AutoCloseable {
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setWritableFileMaxBufferSize(BYTES_PER_SYNC)
                 .setBytesPerSync(BYTES_PER_SYNC)
+                .setRateLimiter(rateLimiter)
+                .setAllowFAllocate(false)
                 .setPeriodicCompactionSeconds(retentionSeconds / 4)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
         try {
+            fileManager = new SstFileManager(Env.getDefault(), null, DELETE_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETE_CHUNK_BYTES);
+            options.setSstFileManager(fileManager);
             database = openDatabase();
         } catch (RocksDBException e) {
             throw new UserInputException(
@@ -252,6 +276,6 @@ public final class IndexStore implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(database, options, writeOptions, cache);
+        CloseHelper.closeAll(database, options, writeOptions, cache, rateLimiter, fileManager);
     }
 }
