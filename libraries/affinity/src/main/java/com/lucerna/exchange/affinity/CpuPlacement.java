@@ -93,9 +93,18 @@ public final class CpuPlacement {
                 task -> threads.newThread(task).start());
     }
 
-    /** Registers a request of the calling thread, until that ends. Without a started placement it is never granted. */
+    /**
+     * Registers a request of the calling thread, until that ends. Without a started placement it is never granted. A disk writer
+     * also gets real-time priority: its process's polling threads dilute its fair share, so it would often wait for a CPU.
+     */
     public static void submitRequest(CpuRequest request) {
-        processPlacement.join().ifPresent(placement -> placement.addRequest(request));
+        processPlacement.join().ifPresent(placement -> {
+            placement.addRequest(request);
+            if (request.directory != null && !SchedulerCalls.setRealTimePriority()) {
+                LoggerFactory.getLogger(CpuPlacement.class)
+                        .info("thread={} keeps its normal priority; RLIMIT_RTPRIO=1 would shorten its syncs", Thread.currentThread().getName());
+            }
+        });
     }
 
     /** Sets what the placement's thread asks in each interval. The default is {@link CpuDemand#LATENCY}. */

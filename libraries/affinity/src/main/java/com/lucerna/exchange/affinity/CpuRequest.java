@@ -51,6 +51,9 @@ public final class CpuRequest implements PollingPolicy {
 
     @Override
     public void registerThread() {
+        if (directory != null) {
+            new ShortTimeSlice().registerThread();
+        }
         CpuPlacement.submitRequest(this);
     }
 

@@ -33,8 +33,11 @@ final class SchedulerCalls {
 
     // The layout of the first version of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
+    private static final int POLICY_OFFSET = 4;
     private static final int FLAGS_OFFSET = 8;
+    private static final int PRIORITY_OFFSET = 20;
     private static final int RUNTIME_OFFSET = 24;
+    private static final int SCHED_FIFO = 1;
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
     private SchedulerCalls() {}
@@ -79,6 +82,21 @@ final class SchedulerCalls {
             }
             attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNs);
+            return invokeFunction(SYSTEM_CALL, SCHED_SETATTR_NUMBER, 0L, attributes, 0L, 0L) == 0;
+        }
+    }
+
+    /**
+     * Gives the calling thread the lowest real-time priority, which the threads that it starts do not inherit. Returns false
+     * without {@code CAP_SYS_NICE} or an {@code RLIMIT_RTPRIO} of at least 1.
+     */
+    static boolean setRealTimePriority() {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+            attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+            attributes.set(JAVA_INT, POLICY_OFFSET, SCHED_FIFO);
+            attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+            attributes.set(JAVA_INT, PRIORITY_OFFSET, 1);
             return invokeFunction(SYSTEM_CALL, SCHED_SETATTR_NUMBER, 0L, attributes, 0L, 0L) == 0;
         }
     }

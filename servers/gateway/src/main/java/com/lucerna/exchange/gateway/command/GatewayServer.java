@@ -87,7 +87,7 @@ final class GatewayServer implements AutoCloseable {
 
         var syncLoop = new AgentLoop("gateway-sync")
                 .setMaxBlockNs(SYNC_RETRY_INTERVAL_NS)
-                .setPollingPolicy(new ShortTimeSlice());
+                .setPollingPolicy(CpuRequest.forDiskWriter(dataDirectory));
         var syncer = new WatermarkSyncer(dataDirectory, syncLoop::wake);
         resources.push(syncLoop);
         syncLoop.start(syncer);
