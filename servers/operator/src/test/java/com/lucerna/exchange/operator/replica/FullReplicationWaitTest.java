@@ -11,9 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullReplicationWaitTest {
-    private static final long TIMEOUT_NS = 1_000_000;
+    private static final long TIMEOUT_NS = 4_000_000;
 
     private final long[] matchIndexes = new long[5];
+    private long nowNs;
     private int nonVoterId = RaftNode.NO_NODE;
     private final FullReplicationWait replicationWait = new FullReplicationWait(
             LeaderFixture.createStub(
@@ -57,6 +58,33 @@ class FullReplicationWaitTest {
         assertThat(replicationWait.limitIndex(3, 2 * TIMEOUT_NS)).isEqualTo(3);
         Arrays.fill(matchIndexes, 3);
         assertThat(replicationWait.limitIndex(4, 3 * TIMEOUT_NS)).isEqualTo(3);
+    }
+
+    /** Lets the last operator sync each of the next entries {@code lagUs} late, and returns how many of them waited for it. */
+    private int countDelayedEntries(int entryCount, long lagUs) {
+        int delayedCount = 0;
+        for (int count = 0; count < entryCount; count++) {
+            long index = matchIndexes[0] + 1;
+            delayedCount += replicationWait.limitIndex(index, nowNs) < index ? 1 : 0;
+            nowNs += lagUs * 1_000;
+            Arrays.fill(matchIndexes, index);
+            replicationWait.limitIndex(index, nowNs);
+        }
+        return delayedCount;
+    }
+
+    @Test
+    void waitsDespiteSingleSlowSyncs() {
+        for (int round = 0; round < 50; round++) {
+            assertThat(countDelayedEntries(2, 3_000) + countDelayedEntries(18, 300)).isEqualTo(20);
+        }
+    }
+
+    @Test
+    void delaysNothingWhileTheLastOperatorUsuallyLagsByOverOneMillisecond() {
+        assertThat(countDelayedEntries(500, 1_100)).isLessThan(100);
+        assertThat(countDelayedEntries(500, 1_100)).isZero();
+        assertThat(countDelayedEntries(500, 900)).isGreaterThan(450);
     }
 
     @Test
