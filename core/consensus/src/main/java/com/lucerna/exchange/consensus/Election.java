@@ -56,11 +56,20 @@ final class Election {
 
     /** Restarts the election timeout; a leader calls it too, for the time after it steps down. */
     void onLeaderContact() {
-        deadlineNs = state.getNowNs() + state.electionTimeout.getLeaderTimeoutNs(state.getNowNs()) + 2 * getStaggerNs();
+        deadlineNs = computeLeaderDeadlineNs();
         isFirstAttempt = true;
         candidateTerm = 0;
         votedTerm = 0;
         supportDeadlineNs = 0;
+    }
+
+    /** The last contact set the deadline from the longer timeout. */
+    void onTimeoutReduced() {
+        deadlineNs = Math.min(deadlineNs, computeLeaderDeadlineNs());
+    }
+
+    private long computeLeaderDeadlineNs() {
+        return state.getNowNs() + state.electionTimeout.getLeaderTimeoutNs(state.getNowNs()) + 2 * getStaggerNs();
     }
 
     void onLeaderLoss(String reason) {

@@ -211,8 +211,12 @@ public final class RaftCore implements RaftNode {
     public int poll() {
         state.updateTime();
         long previousCommitIndex = state.getCommitIndex();
+        long previousTimeoutNs = state.getElectionTimeoutNs();
         state.electionTimeout.sampleSilence(
                 state.getNowNs(), state.isLeader() ? leader.getMajoritySilenceNs() : state.getLeaderSilenceNs());
+        if (state.getElectionTimeoutNs() < previousTimeoutNs) {
+            election.onTimeoutReduced();
+        }
         int workCount = outbox.poll() + recovery.poll();
         if (!state.isLeader()) {
             workCount += follower.poll() + election.poll();
