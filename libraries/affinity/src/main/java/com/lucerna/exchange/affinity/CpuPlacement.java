@@ -102,7 +102,9 @@ public final class CpuPlacement {
             placement.addRequest(request);
             if (request.directory != null && !SchedulerCalls.setRealTimePriority()) {
                 LoggerFactory.getLogger(CpuPlacement.class)
-                        .info("thread={} keeps its normal priority; RLIMIT_RTPRIO=1 would shorten its syncs", Thread.currentThread().getName());
+                        .info(
+                                "thread={} keeps its normal priority; RLIMIT_RTPRIO=1 would shorten its syncs",
+                                Thread.currentThread().getName());
             }
         });
     }

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class SchedulerCallsTest {
     /** Returns the fields {@code rt_priority} and {@code policy} of proc_pid_stat(5). */
     private static List<String> readPriorityAndPolicy() throws IOException {
-        return List.of(Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1)).subList(39, 41);
+        return List.of(Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1))
+                .subList(39, 41);
     }
 
     private static <T> T callOnNewThread(Callable<T> callable) throws Exception {
@@ -31,7 +32,8 @@ class SchedulerCallsTest {
         callOnNewThread(() -> {
             assertThat(SchedulerCalls.setRealTimePriority()).isTrue();
             assertThat(readPriorityAndPolicy()).containsExactly("1", "1");
-            assertThat(callOnNewThread(SchedulerCallsTest::readPriorityAndPolicy)).containsExactly("0", "0");
+            assertThat(callOnNewThread(SchedulerCallsTest::readPriorityAndPolicy))
+                    .containsExactly("0", "0");
             return true;
         });
     }

@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.Env;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
-import org.rocksdb.SstFileManager;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.TtlDB;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -110,7 +110,12 @@ public final class IndexStore implements AutoCloseable {
                         .toSeconds());
         cache = new LRUCache(CACHE_BYTES);
         writeOptions = new WriteOptions().setDisableWAL(true);
-        rateLimiter = new RateLimiter(MAX_WRITE_BYTES_PER_SECOND, REFILL_PERIOD_US, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.WRITES_ONLY, /* autoTune= */ true);
+        rateLimiter = new RateLimiter(
+                MAX_WRITE_BYTES_PER_SECOND,
+                REFILL_PERIOD_US,
+                RateLimiter.DEFAULT_FAIRNESS,
+                RateLimiterMode.WRITES_ONLY,
+                /* autoTune= */ true);
         options = new Options()
                 .setCreateIfMissing(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -132,7 +137,8 @@ public final class IndexStore implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
         try {
-            fileManager = new SstFileManager(Env.getDefault(), null, DELETE_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETE_CHUNK_BYTES);
+            fileManager = new SstFileManager(
+                    Env.getDefault(), null, DELETE_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETE_CHUNK_BYTES);
             options.setSstFileManager(fileManager);
             database = openDatabase();
         } catch (RocksDBException e) {

@@ -76,7 +76,8 @@ class FullReplicationWaitTest {
     @Test
     void waitsDespiteSingleSlowSyncs() {
         for (int round = 0; round < 50; round++) {
-            assertThat(countDelayedEntries(2, 3_000) + countDelayedEntries(18, 300)).isEqualTo(20);
+            assertThat(countDelayedEntries(2, 3_000) + countDelayedEntries(18, 300))
+                    .isEqualTo(20);
         }
     }
 

@@ -60,6 +60,7 @@ public final class OperatorServer extends Server {
     private long maxLogFreeBytes = Long.MAX_VALUE;
     private long failingPosition = -1;
     private long extraLogSyncNs;
+    private long constantLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
     private @Nullable SegmentedLog log;
@@ -139,7 +140,7 @@ public final class OperatorServer extends Server {
                 default -> process.addAgent(agent);
             }
         });
-        process.addBlockingAgent(newLog.getWriterAgent(), () -> drawSyncNs(extraLogSyncNs));
+        process.addBlockingAgent(newLog.getWriterAgent(), () -> constantLogSyncNs + drawSyncNs(extraLogSyncNs));
         process.addBlockingAgent(newLog.getBackgroundAgent(), () -> drawSyncNs(extraLogSyncNs));
     }
 
@@ -288,6 +289,16 @@ public final class OperatorServer extends Server {
         Runnable endStall = beginStall();
         return () -> {
             addDiskDelays(-logDelayMs, -snapshotDelayMs);
+            endStall.run();
+        };
+    }
+
+    /** Adds exactly {@code delayMs} to each sync of the log's entries until the returned action runs. */
+    public Runnable delayLogSyncs(long delayMs) {
+        constantLogSyncNs += delayMs * Scheduler.NANOS_PER_MILLI;
+        Runnable endStall = beginStall();
+        return () -> {
+            constantLogSyncNs -= delayMs * Scheduler.NANOS_PER_MILLI;
             endStall.run();
         };
     }

@@ -273,7 +273,7 @@ class CancelOnDisconnectTest {
     void slowLogDoesNotDelayTheCancel(boolean isPowerCut, int delayMs) {
         assertFillCount(0, simulation -> {
             detachMaker(simulation);
-            Runnable repairDisks = injectOnAll(simulation, operator -> operator.slowDisks(300, 0));
+            Runnable repairDisks = injectOnAll(simulation, operator -> operator.delayLogSyncs(300));
             GatewayServer gateway = getMakerGateway(simulation);
             Runnable restart = isPowerCut ? gateway.cutPower() : gateway.kill();
             for (int elapsedMs = 0; elapsedMs < delayMs; elapsedMs += 20) {
