@@ -21,6 +21,8 @@ public record Topology(
     private static final int MESSAGES_PER_THREAD = 25_000;
     private static final int MIN_PLACEMENT_CORE_COUNT = 24;
     private static final int MIN_PLACEMENT_RATE = 100_000;
+    /** From this rate on, the feed threads need the CPUs on which a further gateway would poll (journal/feed-cursors.md). */
+    private static final int MIN_HEAVY_FEED_RATE = 750_000;
 
     public static Topology chooseFor(Workload workload, int coreCount) {
         int sessionCount =
@@ -35,10 +37,12 @@ public record Topology(
         int maxThreadCount = Math.max(1, coreCount / CORES_PER_LOAD_THREAD - displacedCount);
         int threadCount = Math.clamp((long) Math.ceil(workload.getPeakRate() / MESSAGES_PER_THREAD), 1, maxThreadCount);
         int processCount = Math.ceilDiv(sessionCount, MAX_SESSIONS_PER_PROCESS);
+        int minProcessCount = processCount;
         if (threadCount % (processCount + 1) < threadCount % processCount) {
             processCount++;
         }
-        int gatewayCount = Math.max(MIN_GATEWAY_COUNT, processCount);
+        int gatewayCount = Math.max(
+                MIN_GATEWAY_COUNT, workload.getPeakRate() >= MIN_HEAVY_FEED_RATE ? minProcessCount : processCount);
         return new Topology(
                 gatewayCount,
                 // Two trading shards come with one feed shard.

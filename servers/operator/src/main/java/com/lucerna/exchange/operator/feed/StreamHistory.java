@@ -97,6 +97,13 @@ final class StreamHistory {
         if (hasRecords && isHeld(stream.lastSequence, stream.lastPosition, fromSequence, afterPosition)) {
             return true;
         }
+        if (!isPage) {
+            // The oldest page shows whether records are missing, at a fraction of the cost of them all.
+            if (!collectReplay(stream, fromSequence, afterPosition, /* isPage= */ true, addresses)) {
+                return false;
+            }
+            addresses.clear();
+        }
         long lastAddress = isPage ? findChunkEnd(stream, fromSequence, afterPosition, 0) : stream.lastAddress;
         for (long address = lastAddress; address >= firstValidAddress; address = getPreviousAddress(address)) {
             long sequence = getSequence(address);

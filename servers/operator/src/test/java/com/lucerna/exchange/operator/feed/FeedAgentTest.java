@@ -96,6 +96,25 @@ class FeedAgentTest {
         assertThat(link.isOpen()).isTrue();
     }
 
+    @Test
+    void servesReplaysWhileThePipelineIsNeverEmpty() {
+        releaseSlots(1, 5_000);
+        agent.doWork();
+        Link link = openLink();
+        for (int count = 0; count < 3; count++) {
+            sendFrame(link, encodeSubscribe());
+        }
+        route = OutputRecord.ROUTE_ACCOUNT;
+        releaseSlots(20, RECORD_COUNT);
+
+        for (int cycle = 0; cycle < 15; cycle++) {
+            agent.doWork();
+        }
+
+        assertThat(pipeline.peekUnpublished()).isNotNull();
+        assertThat(LoopbackNetworks.countUnreadFrames(link)).isZero();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"MARKET", "FILLS"})
     void replaysEveryRecordThatItHoldsInPages(StreamKind kind) {
