@@ -2,7 +2,7 @@
 
 State: open.
 
-It is fixed for `MARKET`, and remains for `ACCOUNT` and for `FILLS`, the administrator's feed.
+It is fixed for `MARKET` and `FILLS`, and remains for `ACCOUNT`. [Pages](../feed-cursors.md) have since replaced the fix below, and cover `FILLS`.
 
 Known from the load tests, which had marked gaps at 600,000 requests a second.
 
@@ -23,7 +23,7 @@ results and heartbeats waited behind them, a cancel expired, and the session dro
 `FeedAgentTest.answersALongReplayOfAnAccountWithAGap` holds that. The SDK now [reads ahead of a slow listener](found-final-02-account-replay-drops-gateway.md), but only by 64 MiB of the
 256 MiB that an operator holds. Released SDKs do not, and a gateway cannot tell them apart, so a longer replay needs a request of its own in the protocol.
 
-**Why `FILLS` stays open.** A shard resumes the fills by input position, which only the claim of a whole link advances, and it moves a subscriber to the live link at the first claim. A paused
+**Why `FILLS` stayed open.** A shard resumes the fills by input position, which only the claim of a whole link advances, and it moves a subscriber to the live link at the first claim. A paused
 replay of fills would restart from its beginning each time. That needs a position for each stream in the link's protocol. The archive has all fills.
 
 **An attempt for `FILLS`, undone.** Operators sent the fills in chunks too, and a shard paused a slow reader, requested the replay again and skipped as many fills as it had sent. On real processes one
@@ -34,5 +34,4 @@ ahead. With either, a slow reader loses its connection and resumes from the same
 **Cost.** 8 bytes for each stream, and a counter for each record. A live subscriber is not paused: if a change of source replays more than 16 MiB faster than it reads, it is closed as a slow reader, and resumes
 without a gap. A gateway of an earlier release does the same to any long replay.
 
-**Tests.** `StreamHistoryTest`, `FeedAgentTest.sendsALongReplayInChunksAndThenTheLiveRecords` and `FeedTest.pausesTheReplayOfASlowReaderWithoutDelayingAnother`.
-`FeedAgentTest.replaysEveryFillThatItHolds` is an expected failure.
+**Tests.** `StreamHistoryTest`, `FeedAgentTest.replaysEveryRecordThatItHoldsInPages` and `FeedTest.pausesTheReplayOfASlowReaderWithoutDelayingAnother`.

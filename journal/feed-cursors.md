@@ -1,0 +1,61 @@
+# Feed cursors, and feeds at a million messages a second
+
+## Problem
+At 1,000,000 messages/s the order-level feed lagged by over a second, every subscriber had gaps, and the bench skipped its
+comparison with the feed. Markets and fills had separate resume logic, replays were pushed and then paused, a burst could
+close a subscriber that kept up, and the web API polled the engine to tell a quiet feed from a stalled one.
+
+One message causes 14.6 deliveries. CPU time before the changes, at 600,000/s on a busy Xeon:
+
+| Threads | Cores | Largest parts |
+| --- | --- | --- |
+| 6 trading shards | 5.0 | Sockets 49%, TLS 18% |
+| 6 load threads | 5.6 | Sockets 34%, TLS 13%, drawing 11% |
+| 3 feed shards | 1.1 | Socket writes 29%, TLS 18%, copies 10% |
+| The operators' 3 feed threads | 0.75 | Routing and history 65% |
+| 2 order-port threads | 0.9 | Sockets 54%, TLS 19% |
+| The generator's subscribers | 2.4 | Checking 40%, the SDK's dispatch 33% |
+
+At 1,000,000/s the feeds need about five cores. With 25 of 32 CPUs claimed by polling threads, they share seven with
+snapshots and compilers, and each feed thread waited twice as long as it ran.
+
+## Design
+| Option | Verdict |
+| --- | --- |
+| One stream class in which each subscriber has a cursor | Chosen. A refused page is the only cause of a gap |
+| A new message for pages | Not built. A gateway would need the old replay too, for released operators |
+| A page as a subscription that ends at the next reported position | Chosen. A released operator or a relay ignores the flag and sends more, so no version is detected |
+| Serving every lagging subscriber by pages | Built first. Deliveries fell from 15 to 1 million/s in one run |
+| A shared backlog of live events at the gateway, and pages only before it | Chosen |
+| A subscription id in `Subscribe` | Not built. Released gateways refuse a longer request, and `subscribeNumber` already is an id |
+| Sequence numbers restored with a snapshot | Not built. Released operators need the query to the engine anyway |
+| Replays only while the operator's pipeline is empty | Replaced by a share of the thread. A saturated thread never started the streams of a gateway that had changed its source. That fits three runs with 1 to 2 million deliveries/s, but was shown only in a unit test |
+| Four live links for a feed shard | Chosen, because one connection capped separate machines near 900,000/s. Not measured there |
+
+The gateway alone decides whether a feed is stalled. The SDK still probes a silent connection, for frozen and released gateways.
+
+## Measurements
+`growth.toml` shortened to 12 s at 1,000,000/s, with a snapshot, and 8 s with 245,000 fills/s, on 2 million resting orders and an idle
+32-core EPYC. Each row is one run; pairs are the two phases.
+
+| Version | Gateways, load threads | Steal, s | p99, ms | Refused | Send lag p99, ms | Feed p99, ms | Gaps |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 47be20bf | 4, 8 | 21 | 5,145, 86 | 47%, 3% | 9.8, 7.3 | 1,843, 463 | 133 |
+| 47be20bf | 4, 8 | 1 | 46, 32 | Under 0.1%, 0 | 25.5, 13.6 | 660, 55 | 248 |
+| Cursors and pages | 4, 8 | 16 | 30, 252 | 0, 16% | 9.3, 9.8 | 676, 1,221 | 52 |
+| The same, no polling | 4, 8 | 1 | 199, 1,278 | 1%, 67% | 11.8, 8.6 | 68, 20 | 0 |
+| The same, no polling, 4 shards | 4, 12 | 2 | 80, 208 | 0.5%, 14% | 12.1, 14.0 | 163, 500 | 68 |
+| Backlog, 4 ms blocks, generator changes | 4, 8 | 17 | 234, 18 | 7%, 0 | 6.4, 4.0 | 1,245, 877 | 188 |
+| The same | 3, 8 | 1 | 23, 44 | 0, 0.4% | 4.1, 4.6 | 111, 24 | 0 |
+| The same | 3, 6 | 2 | 31, 39 | 0, 0 | 15.9, 15.7 | 79, 181 | 0 |
+| The same | 3, 9 | 7 | 28, 60 | 0, 5% | 3.1, 4.5 | 291, 256 | 0 |
+
+The backlog and the 4 ms blocks were not timed apart. Three gateways and eight load threads became the default at such rates.
+
+**The generator's part,** which improves no server: that default; drawing ahead on a thread that is never idle; and checking a run of
+events at once with CRC32C. Send lag fell from 9.3 to 4.1 ms, and the makers' subscribers from 1.86 to 1.16 cores.
+
+## What did not help
+- Compiling without the cold branches: the subscribers took 1.07 cores with the flags and 1.08 without.
+- Reading a record's header once in the operator: 90 to 141 ns a message against 106 to 148, within the noise.
+- Taking events one by one in the listener's own loop left over half of the cost, in about 20 buffer reads for each.
