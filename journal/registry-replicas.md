@@ -54,6 +54,7 @@ Three alternating runs without faults. The operators' polls dominate a single tr
 - The first leader of a new exchange could have an empty journal, because the others joined before the first replica had created it. That one now answers no peer until then.
 - A copy that ended at the peer's length missed a different history of equal or greater length. It now also checks the peer's head.
 - The other replicas read the wallet secret from the first one's key directory. Only the test with separate directories showed that.
+- With all three disks full, each replica took a record that it had failed to apply for one that no replica has, and the leader stopped for good. The audit found that. A failed append now replays the log.
 - At first the first replica always led. After its move to a new host, the running operators did not know its address, and every transfer was refused.
 
 ## Not done

@@ -23,6 +23,8 @@ import com.lucerna.exchange.transport.PeerIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -123,6 +125,32 @@ class ReplicatedRegistryTest {
         }
 
         checkTransfers();
+    }
+
+    @Test
+    void appliesACommittedEntryOnceTheDisksOfAllReplicasAcceptIt() throws SQLException {
+        startAndFundVault();
+        checkTransfers();
+        executeOnEveryJournal(
+                "CREATE TRIGGER full_disk BEFORE INSERT ON entries BEGIN SELECT RAISE(FAIL, 'disk full'); END");
+        assertThatThrownBy(() -> cluster.getStored(0).getRegistry().fundAccounts(createFunding(++requestId)))
+                .isInstanceOf(RegistryUnavailableException.class);
+
+        executeOnEveryJournal("DROP TRIGGER full_disk");
+        cluster.waitUntil(
+                "the first replica leads again",
+                () -> cluster.getStored(0).isLeader() && cluster.getStored(0).isReady());
+
+        checkTransfers();
+    }
+
+    private void executeOnEveryJournal(String sql) throws SQLException {
+        for (int id = 0; id < 3; id++) {
+            try (var connection = DriverManager.getConnection("jdbc:sqlite:" + cluster.getJournalFile(id));
+                    var statement = connection.createStatement()) {
+                statement.executeUpdate(sql);
+            }
+        }
     }
 
     @Test

@@ -39,6 +39,11 @@ final class JournalStateMachine implements AutoCloseable {
     /** The head in the last applied record, or null if no replica is known to have that. */
     private @Nullable JournalHead committedHead;
 
+    /** Whether a record since the last verification is in the log alone. */
+    private boolean hasFailedAppend;
+
+    private volatile boolean hasAbandonedEntries;
+
     JournalStateMachine(FileJournal journal, Map<Integer, JsonHttpClient> peersById) {
         this.journal = journal;
         this.peersById = peersById;
@@ -67,6 +72,7 @@ final class JournalStateMachine implements AutoCloseable {
                     .toList());
             return true;
         } catch (RegistryUnavailableException e) {
+            hasFailedAppend = true;
             LOGGER.error("cannot apply a record: {}", e.getMessage());
             return false;
         }
@@ -74,6 +80,10 @@ final class JournalStateMachine implements AutoCloseable {
 
     /** Returns whether the journal holds the last applied record. If not, it tries a repair, and the caller replays the log. */
     boolean verifyOrRepair(int leaderId) {
+        if (hasFailedAppend) {
+            hasFailedAppend = false;
+            return false;
+        }
         try {
             JournalHead head = journal.getHead();
             if (committedHead == null || journal.containsHead(committedHead)) {
@@ -94,12 +104,18 @@ final class JournalStateMachine implements AutoCloseable {
                         head.entryCount(),
                         committedHead.entryCount());
                 committedHead = null;
+                hasAbandonedEntries = true;
                 return true;
             }
         } catch (RegistryUnavailableException e) {
             LOGGER.error("cannot verify the journal: {}", e.getMessage());
         }
         return false;
+    }
+
+    /** Returns whether it has gone on without entries that no replica has. Any thread may call it. */
+    boolean hasAbandonedEntries() {
+        return hasAbandonedEntries;
     }
 
     /** Returns whether the journal now holds all that the leader's did. */

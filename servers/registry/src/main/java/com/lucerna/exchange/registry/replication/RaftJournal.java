@@ -151,6 +151,9 @@ public final class RaftJournal implements Journal, Replication {
             if (term == NO_TERM || !Objects.requireNonNull(agent).commitRecord(term, createRecord(entries))) {
                 throw new RegistryUnavailableException(RegistryUnavailableException.NOT_LEADER);
             }
+            if (!entries.isEmpty() && !local.containsHead(entries.getLast().computeHead())) {
+                throw new RegistryUnavailableException("the journal has lost the committed entry");
+            }
         }
     }
 
@@ -165,7 +168,7 @@ public final class RaftJournal implements Journal, Replication {
 
     @Override
     public boolean isSelfRepairing() {
-        return true;
+        return !machine.hasAbandonedEntries();
     }
 
     @Override
