@@ -14,7 +14,9 @@ public final class EngineBenchmark {
         EXCHANGE_CORE(1_200_000),
         REFERENCE(16_000_000),
         /** The reference mix, with every cancel and amend aimed at a uniformly drawn old order of the sender. */
-        SCATTERED(16_000_000);
+        SCATTERED(16_000_000),
+        /** Traders at their margin limit in many markets send half of the commands, prices move, and many orders trade. */
+        MARGIN_LIMIT(4_000_000);
 
         private final long defaultRestingOrderCount;
 
@@ -27,14 +29,14 @@ public final class EngineBenchmark {
         }
     }
 
-    /** What to generate; {@code hasClientOrderIds} applies to the reference and scattered mixes. */
+    /** What to generate; {@code hasClientOrderIds} applies to all mixes but exchange-core. */
     public record Settings(
             Mix mix, long seed, long restingOrderCount, long commandCount, int batchSize, boolean hasClientOrderIds) {
         RecordedRun recordRun(PrintWriter out) {
-            int coldPercent = mix == Mix.SCATTERED ? 100 : 12;
+            
             Function<ExchangeDriver, Workload> workloadFactory = driver -> mix == Mix.EXCHANGE_CORE
                     ? new ExchangeCoreWorkload(driver, seed, restingOrderCount)
-                    : new ReferenceWorkload(driver, seed, restingOrderCount, coldPercent, hasClientOrderIds);
+                    : new ReferenceWorkload(driver, seed, restingOrderCount, mix, hasClientOrderIds);
             out.println(this);
             Engines.warmUpCompiler();
             return RecordedRun.recordRun(workloadFactory, commandCount, batchSize, out);

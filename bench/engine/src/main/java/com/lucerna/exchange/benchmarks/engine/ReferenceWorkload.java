@@ -32,6 +32,7 @@ final class ReferenceWorkload extends Workload {
     /** Choices as rows of {value, cumulative percent}. */
     private static final int[][] POSITION_COUNTS = {{1, 40}, {4, 75}, {12, 95}, {60, 100}};
 
+    private static final int[][] LIMIT_POSITION_COUNTS = {{4, 20}, {12, 60}, {60, 100}};
     private static final int[][] LEVERAGES = {{2, 40}, {4, 70}, {8, 100}};
     /** 30%, 50% and 20% of the makers' messages are in bursts of 1, 8 and 20. */
     private static final int[][] BURST_LENGTHS = {{1, 80}, {8, 97}, {20, 100}};
@@ -39,6 +40,7 @@ final class ReferenceWorkload extends Workload {
     private final SplittableRandom random;
     private final long restingOrderCount;
     private final int coldPercent;
+    private final boolean isAtMarginLimit;
     private final boolean hasClientOrderIds;
     private final ZipfSampler bookMarkets = new ZipfSampler(MARKET_COUNT, 0.8);
     private final ZipfSampler flowMarkets = new ZipfSampler(MARKET_COUNT, 1.1);
@@ -53,13 +55,14 @@ final class ReferenceWorkload extends Workload {
     private boolean isPreloading = true;
     private int indexShiftBps;
 
-    /** Creates the workload; {@code coldPercent} of cancels and amends name any preloaded order of the sender. */
+    
     ReferenceWorkload(
-            ExchangeDriver driver, long seed, long restingOrderCount, int coldPercent, boolean hasClientOrderIds) {
+            ExchangeDriver driver, long seed, long restingOrderCount, EngineBenchmark.Mix mix, boolean hasClientOrderIds) {
         super(driver);
         random = new SplittableRandom(seed);
         this.restingOrderCount = restingOrderCount;
-        this.coldPercent = coldPercent;
+        coldPercent = mix == EngineBenchmark.Mix.SCATTERED ? 100 : 12;
+        isAtMarginLimit = mix == EngineBenchmark.Mix.MARGIN_LIMIT;
         this.hasClientOrderIds = hasClientOrderIds;
         Arrays.setAll(preloadedByAccountId, _ -> new OrderPool());
     }
@@ -73,14 +76,16 @@ final class ReferenceWorkload extends Workload {
         reportPrices();
         driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, AMPLE_CASH);
         for (int accountId = FIRST_ACCOUNT_ID; accountId < nextAccountId; accountId++) {
-            driver.createTrader(accountId, accountId < FIRST_TRADER_ID ? 100 * AMPLE_CASH : AMPLE_CASH);
+            if (isAtMarginLimit && accountId >= FIRST_TRADER_ID) {
+                openPositions(accountId, sampleChoice(LIMIT_POSITION_COUNTS), 9, random.nextBoolean(), MARKET_COUNT);
+            } else {
+                driver.createTrader(accountId, accountId < FIRST_TRADER_ID ? 100 * AMPLE_CASH : AMPLE_CASH);
+            }
         }
         driver.executeBatch();
-        for (int i = 0; i < LEVERAGED_COUNT; i++) {
-            createLeveragedAccount(sampleChoice(POSITION_COUNTS), sampleChoice(LEVERAGES), random.nextInt(10) < 6, 120);
-        }
+        createLeveragedAccounts(LEVERAGED_COUNT);
         for (long i = 0; i < restingOrderCount; i++) {
-            int accountId = random.nextBoolean()
+            int accountId = isAtMarginLimit || random.nextBoolean()
                     ? FIRST_ACCOUNT_ID + random.nextInt(MAKER_COUNT)
                     : FIRST_TRADER_ID + random.nextInt(TRADER_COUNT);
             int marketId = 1 + bookMarkets.sampleIndex(random);
@@ -93,9 +98,18 @@ final class ReferenceWorkload extends Workload {
         isPreloading = false;
     }
 
+    void createLeveragedAccounts(int accountCount) {
+        for (int i = 0; i < accountCount; i++) {
+            createLeveragedAccount(sampleChoice(POSITION_COUNTS), sampleChoice(LEVERAGES), random.nextInt(10) < 6, MARKET_COUNT);
+        }
+    }
+
     /** Opens positions against makers at the start price, inside the spread, in markets 1 to {@code maxMarketId}. */
     void createLeveragedAccount(int positionCount, int leverage, boolean isLong, int maxMarketId) {
-        int accountId = nextAccountId++;
+        openPositions(nextAccountId++, positionCount, leverage, isLong, maxMarketId);
+    }
+
+    private void openPositions(int accountId, int positionCount, int leverage, boolean isLong, int maxMarketId) {
         long lots = (long) Math.ceil(200 * Math.exp(1.5 * random.nextGaussian()));
         driver.createTrader(accountId, positionCount * lots * 10 * CASH_UNIT / leverage);
         driver.executeBatch();
@@ -115,14 +129,21 @@ final class ReferenceWorkload extends Workload {
     }
 
     @Override
+    void advancePrices() {
+        if (isAtMarginLimit && !isPreloading) {
+            indexShiftBps += random.nextInt(-15, 16);
+        }
+    }
+
+    @Override
     long sampleIndexPrice(int marketId) {
         return Math.round(getFairPrice(marketId) * (1 + 0.0003 * random.nextGaussian()));
     }
 
     @Override
     void addCommands(int maxCount) {
-        // A maker's burst has 2.76 messages on average, so 77% of senders make 90% of messages.
-        boolean isMaker = random.nextInt(100) < 77;
+        // A maker's burst has 2.76 messages on average, so 77% of senders make 90% of messages, and 27% half.
+        boolean isMaker = random.nextInt(100) < (isAtMarginLimit ? 27 : 77);
         int accountId =
                 isMaker ? FIRST_ACCOUNT_ID + makers.sampleIndex(random) : FIRST_TRADER_ID + traders.sampleIndex(random);
         for (int count = Math.min(maxCount, isMaker ? sampleChoice(BURST_LENGTHS) : 1); count > 0; count--) {
@@ -171,14 +192,14 @@ final class ReferenceWorkload extends Workload {
     private void placeFlowOrder(int accountId, int marketId) {
         boolean isBuy = random.nextBoolean();
         int percentile = random.nextInt(100);
-        boolean isAggressive = percentile >= 94;
+        boolean isAggressive = percentile >= (isAtMarginLimit ? 70 : 94);
         boolean isCrossing = isAggressive ? random.nextBoolean() : percentile >= 80 && percentile < 89;
         long priceTicks = isCrossing
                 ? getFairPrice(marketId) * (isBuy ? 10_025 : 9_975) / 10_000
                 : isAggressive ? getFairPrice(marketId) : samplePassivePrice(marketId, isBuy, DISTANCE_BPS);
         ticket.setLimitOrder(
                 marketId, isBuy, priceTicks, sampleLots(), isAggressive ? TimeInForce.IOC : TimeInForce.GTC);
-        ticket.isPostOnly = percentile < 89;
+        ticket.isPostOnly = !isAggressive && percentile < 89;
         ticket.isReduceOnly = percentile == 99;
         placeOrder(accountId, ticket);
     }

@@ -84,7 +84,7 @@ public final class RiskFeatureBenchmark {
         return RecordedRun.recordRun(
                 driver -> new RiskFeatureWorkload(
                         driver,
-                        new ReferenceWorkload(driver, seed, restingOrderCount, 12, false),
+                        new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, false),
                         seed,
                         hasRiskFeatures),
                 COMMAND_COUNT,

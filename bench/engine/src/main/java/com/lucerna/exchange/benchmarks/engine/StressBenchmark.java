@@ -20,12 +20,13 @@ public final class StressBenchmark {
 
     /** Runs a price gap that puts {@code breachCount} accounts under maintenance margin, and then mass cancels. */
     public static void measureStress(
-            long seed, long restingOrderCount, int breachCount, long cancelCount, PrintWriter out) {
+            long seed, long restingOrderCount, int breachCount, int otherCount, long cancelCount, PrintWriter out) {
         Engines.warmUpCompiler();
         try (ExchangeDriver driver = new ExchangeDriver(null)) {
             MemoryMaintainer.runMaintained(driver.getEngine(), () -> {
-                ReferenceWorkload workload = new ReferenceWorkload(driver, seed, restingOrderCount, 12, false);
+                ReferenceWorkload workload = new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, false);
                 workload.setUp();
+                workload.createLeveragedAccounts(otherCount);
                 for (int i = 0; i < breachCount; i++) {
                     workload.createLeveragedAccount(1 + i % 4, GAP_LEVERAGE, true, 10);
                 }

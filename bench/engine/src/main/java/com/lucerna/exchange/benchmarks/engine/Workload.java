@@ -22,6 +22,9 @@ abstract class Workload {
     /** Adds the commands of one sender: at least 1 and at most {@code maxCount}. */
     abstract void addCommands(int maxCount);
 
+    /** Precedes each report of all prices. */
+    void advancePrices() {}
+
     abstract long sampleIndexPrice(int marketId);
 
     /** Executes one batch of {@code batchSize} commands, of which one is the oracle's when it is due. */
@@ -35,6 +38,7 @@ abstract class Workload {
 
     final void reportPrices() {
         nextReportTimeMs = driver.getTimeMs() + ORACLE_INTERVAL_MS;
+        advancePrices();
         driver.reportPrices(MARKET_COUNT, this::sampleIndexPrice);
     }
 
