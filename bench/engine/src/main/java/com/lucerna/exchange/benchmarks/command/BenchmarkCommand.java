@@ -29,7 +29,9 @@ public final class BenchmarkCommand implements Subcommand {
 
     /** The options that describe a recording. */
     static final class WorkloadOptions {
-        @Option(names = "--mix", description = "exchange-core, reference, scattered or margin-limit (default: reference).")
+        @Option(
+                names = "--mix",
+                description = "exchange-core, reference, scattered or margin-limit (default: reference).")
         String mixName = "reference";
 
         @Option(names = "--resting-orders", description = "Default: 1,200,000 for exchange-core, else 16,000,000.")
@@ -54,7 +56,8 @@ public final class BenchmarkCommand implements Subcommand {
                 mix = EngineBenchmark.Mix.valueOf(
                         mixName.toUpperCase(Locale.ROOT).replace('-', '_'));
             } catch (IllegalArgumentException _) {
-                throw new UserInputException("--mix=" + mixName + " is not exchange-core, reference, scattered or margin-limit");
+                throw new UserInputException(
+                        "--mix=" + mixName + " is not exchange-core, reference, scattered or margin-limit");
             }
             checkPositive("--commands", commandCount);
             if (batchSize < 1 || batchSize > MAX_BATCH_SIZE) {
@@ -88,7 +91,11 @@ public final class BenchmarkCommand implements Subcommand {
     void measureStress(
             @Option(names = "--resting-orders", defaultValue = "16000000") long restingOrderCount,
             @Option(names = "--breached-accounts", defaultValue = "20000") int breachCount,
-            @Option(names = "--other-accounts", defaultValue = "0", description = "Further accounts with positions, which keep their margin.") int otherCount,
+            @Option(
+                            names = "--other-accounts",
+                            defaultValue = "0",
+                            description = "Further accounts with positions, which keep their margin.")
+                    int otherCount,
             @Option(names = "--cancelled-orders", defaultValue = "1000000") long cancelCount) {
         checkPositive("--resting-orders", restingOrderCount);
         StressBenchmark.measureStress(seed, restingOrderCount, breachCount, otherCount, cancelCount, out);

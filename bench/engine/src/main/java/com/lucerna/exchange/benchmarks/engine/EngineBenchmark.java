@@ -33,7 +33,7 @@ public final class EngineBenchmark {
     public record Settings(
             Mix mix, long seed, long restingOrderCount, long commandCount, int batchSize, boolean hasClientOrderIds) {
         RecordedRun recordRun(PrintWriter out) {
-            
+
             Function<ExchangeDriver, Workload> workloadFactory = driver -> mix == Mix.EXCHANGE_CORE
                     ? new ExchangeCoreWorkload(driver, seed, restingOrderCount)
                     : new ReferenceWorkload(driver, seed, restingOrderCount, mix, hasClientOrderIds);

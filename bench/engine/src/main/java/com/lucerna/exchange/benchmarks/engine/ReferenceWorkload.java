@@ -55,9 +55,12 @@ final class ReferenceWorkload extends Workload {
     private boolean isPreloading = true;
     private int indexShiftBps;
 
-    
     ReferenceWorkload(
-            ExchangeDriver driver, long seed, long restingOrderCount, EngineBenchmark.Mix mix, boolean hasClientOrderIds) {
+            ExchangeDriver driver,
+            long seed,
+            long restingOrderCount,
+            EngineBenchmark.Mix mix,
+            boolean hasClientOrderIds) {
         super(driver);
         random = new SplittableRandom(seed);
         this.restingOrderCount = restingOrderCount;
@@ -100,7 +103,8 @@ final class ReferenceWorkload extends Workload {
 
     void createLeveragedAccounts(int accountCount) {
         for (int i = 0; i < accountCount; i++) {
-            createLeveragedAccount(sampleChoice(POSITION_COUNTS), sampleChoice(LEVERAGES), random.nextInt(10) < 6, MARKET_COUNT);
+            createLeveragedAccount(
+                    sampleChoice(POSITION_COUNTS), sampleChoice(LEVERAGES), random.nextInt(10) < 6, MARKET_COUNT);
         }
     }
 

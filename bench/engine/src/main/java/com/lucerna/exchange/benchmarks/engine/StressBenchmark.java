@@ -24,7 +24,8 @@ public final class StressBenchmark {
         Engines.warmUpCompiler();
         try (ExchangeDriver driver = new ExchangeDriver(null)) {
             MemoryMaintainer.runMaintained(driver.getEngine(), () -> {
-                ReferenceWorkload workload = new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, false);
+                ReferenceWorkload workload =
+                        new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, false);
                 workload.setUp();
                 workload.createLeveragedAccounts(otherCount);
                 for (int i = 0; i < breachCount; i++) {

@@ -223,6 +223,6 @@ public final class MarginSums {
         return getMinEquity(account) / 2
                 <= (hasInitialMargin(account)
                         ? AccountRecord.MAX_INITIAL_MARGIN.get(account)
-                        : 2 * AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
+                        : AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
     }
 }

@@ -38,9 +38,9 @@ final class MarketTimeIndex {
         return entries.isEmpty() ? NO_TIME : entries.getFirstMajor();
     }
 
-    /** Writes the ids of at most {@code maxCount} markets whose time is before {@code endTimeMs}, and returns their count. */
-    int listMarketsBefore(long endTimeMs, int[] marketIds, int maxCount) {
-        int count = 0;
+    /** Appends the markets whose time is before {@code endTimeMs} to {@code initialCount} ids, up to {@code maxCount}. Returns the new count. */
+    int listMarketsBefore(long endTimeMs, int[] marketIds, int initialCount, int maxCount) {
+        int count = initialCount;
         for (long node = entries.getFirstNode();
                 count < maxCount && node != Table.NO_RECORD && SortedIndex.getMajor(node) < endTimeMs;
                 node = entries.findNextNode(node)) {

@@ -46,6 +46,11 @@ public final class Markets {
 
     final MarketTimeIndex markSourceTimes;
 
+    private final MarketTimeIndex fundingTimes;
+
+    /** The negated {@link Market#getFundingScheduleStartMs} of each market. */
+    private final MarketTimeIndex fundingScheduleStarts;
+
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
     private long fundingScheduleStartMs;
 
@@ -62,6 +67,8 @@ public final class Markets {
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
         liveTimes = new MarketTimeIndex(treeNodes);
         markSourceTimes = new MarketTimeIndex(treeNodes);
+        fundingTimes = new MarketTimeIndex(treeNodes);
+        fundingScheduleStarts = new MarketTimeIndex(treeNodes);
         changedMarkets = new MarketSet(store, "changed markets", this::getMarket);
         triggerCandidates = new MarketSet(store, "trigger candidates", this::getMarket);
     }
@@ -158,7 +165,7 @@ public final class Markets {
         offCenterIds.addId(market.id);
         changedMarkets.addMarket(market);
         renewEnvelopes();
-        updateNextFundingTime();
+        indexFundingTime(market);
     }
 
     public void setMode(Market market, MarketMode mode) {
@@ -183,7 +190,7 @@ public final class Markets {
 
     /** Writes the ids of at most {@code maxCount} markets that can have positions and are not live, and returns their count. */
     public int listNonLiveMarkets(long nowMs, int[] marketIds, int maxCount) {
-        return liveTimes.listMarketsBefore(nowMs, marketIds, maxCount);
+        return liveTimes.listMarketsBefore(nowMs, marketIds, 0, maxCount);
     }
 
     private void indexLiveTime(Market market) {
@@ -233,19 +240,27 @@ public final class Markets {
         return nextFundingTimeMs;
     }
 
-    /** Returns the highest {@link Market#getFundingScheduleStartMs}. */
-    public long getFundingScheduleStartMs() {
-        return fundingScheduleStartMs;
+    /** Must follow each change of a market's next funding time or interval. */
+    public void indexFundingTime(Market market) {
+        long timeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
+        fundingTimes.setTime(market.id, timeMs == 0 ? MarketTimeIndex.NO_TIME : timeMs);
+        fundingScheduleStarts.setTime(market.id, -market.getFundingScheduleStartMs());
+        nextFundingTimeMs = fundingTimes.getMinTimeMs();
+        fundingScheduleStartMs = -fundingScheduleStarts.getMinTimeMs();
     }
 
-    public void updateNextFundingTime() {
-        fundingScheduleStartMs = 0;
-        nextFundingTimeMs = Engine.NO_DEADLINE;
-        for (Market market : listedMarkets) {
-            long timeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
-            nextFundingTimeMs = timeMs == 0 ? nextFundingTimeMs : Math.min(nextFundingTimeMs, timeMs);
-            fundingScheduleStartMs = Math.max(fundingScheduleStartMs, market.getFundingScheduleStartMs());
+    /**
+     * Writes the sorted ids of the markets whose funding is due at {@code earliestMs}, or whose schedule starts after {@code latestMs},
+     * and returns their count. No market is both.
+     */
+    public int listFundingMarkets(long earliestMs, long latestMs, int[] marketIds) {
+        if (nextFundingTimeMs > earliestMs && fundingScheduleStartMs <= latestMs) {
+            return 0;
         }
+        int dueCount = fundingTimes.listMarketsBefore(earliestMs + 1, marketIds, 0, marketIds.length);
+        int count = fundingScheduleStarts.listMarketsBefore(-latestMs, marketIds, dueCount, marketIds.length);
+        Arrays.sort(marketIds, 0, count);
+        return count;
     }
 
     public void discardDeleveragingQueues() {

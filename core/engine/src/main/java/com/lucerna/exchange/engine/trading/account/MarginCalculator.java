@@ -88,8 +88,16 @@ public final class MarginCalculator {
 
     /** Returns whether a visit of the scan can do without the account's positions. */
     public boolean hasSumsForVisit(long account) {
+        if (!state.getRules().hasScanLevels()) {
+            return hasMarginOnSums(account);
+        }
         return hasRatioOnSums(account, ScanLevels.MAX_BANDED)
                 || (MarginSums.isExact(account) && sums.isCurrent(account));
+    }
+
+    private boolean hasMarginOnSums(long account) {
+        return sums.isCurrent(account)
+                && MarginSums.getMinEquity(account) >= AccountRecord.MAX_MAINTENANCE_MARGIN.get(account);
     }
 
     private boolean hasRatioOnSums(long account, int level) {
@@ -131,8 +139,11 @@ public final class MarginCalculator {
 
     /** Returns whether {@code equity >= MM}. If it returns false, the exact values are this account's. */
     public boolean meetsMaintenanceMargin(long account) {
-        if (sums.isCurrent(account)
-                && MarginSums.getMinEquity(account) >= AccountRecord.MAX_MAINTENANCE_MARGIN.get(account)) {
+        if (!state.getRules().hasScanLevels()) {
+            // Every price update visits every account, so bounds pay off. A scan level needs the exact sums anyway.
+            sums.renewSums(account);
+        }
+        if (hasMarginOnSums(account)) {
             return true;
         }
         evaluateAccount(account);

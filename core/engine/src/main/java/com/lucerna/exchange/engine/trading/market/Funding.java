@@ -32,6 +32,7 @@ public final class Funding {
     private final ExchangeState state;
     private final GainHold hold;
     private final EventWriter events;
+    private final int[] marketIds = new int[EngineLimits.MAX_MARKET_ID];
 
     public Funding(ExchangeState state, GainHold hold, EventWriter events) {
         this.hold = hold;
@@ -54,29 +55,22 @@ public final class Funding {
     public void applyScheduledFunding() {
         long earliestMs = RuleClocks.getEarliestMs(state.global);
         long latestMs = RuleClocks.getLatestMs(state.global);
-        if (state.markets.getNextFundingTimeMs() > earliestMs
-                && state.markets.getFundingScheduleStartMs() <= latestMs) {
-            return;
-        }
-        for (Market market : state.markets.getListedMarkets()) {
-            long dueTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
-            if (dueTimeMs != 0 && dueTimeMs <= earliestMs) {
-                if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && paysFunding(market)) {
-                    long ratePpb = computeRatePpb(market);
-                    if (exceedsUnsettledLimit(market, ratePpb)) {
-                        continue;
-                    }
-                    if (!market.isLive(state.getSteadyMs())) {
-                        hold.holdBeforeChange(market);
-                    }
-                    applyRate(market, ratePpb);
+        for (int i = 0, count = state.markets.listFundingMarkets(earliestMs, latestMs, marketIds); i < count; i++) {
+            Market market = state.markets.getMarket(marketIds[i]);
+            if (MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record) <= earliestMs
+                    && MarketRecord.PREMIUM_COUNT.get(market.record) > 0
+                    && paysFunding(market)) {
+                long ratePpb = computeRatePpb(market);
+                if (exceedsUnsettledLimit(market, ratePpb)) {
+                    continue;
                 }
-                restartInterval(market);
-            } else if (latestMs < market.getFundingScheduleStartMs()) {
-                restartInterval(market);
+                if (!market.isLive(state.getSteadyMs())) {
+                    hold.holdBeforeChange(market);
+                }
+                applyRate(market, ratePpb);
             }
+            restartInterval(market);
         }
-        state.markets.updateNextFundingTime();
     }
 
     /** The samples and the last index belong to the interval that ends, so a stale index does not cancel its payment. */
@@ -86,13 +80,14 @@ public final class Funding {
                 : market.isLive(state.getSteadyMs());
     }
 
-    /** Clears the samples and schedules the next funding. The caller updates the earliest time of all markets. */
+    /** Clears the samples and schedules the next funding. */
     void restartInterval(Market market) {
         long intervalMs = MarketRecord.FUNDING_INTERVAL_MS.get(market.record);
         market.prepareWrite();
         MarketRecord.NEXT_FUNDING_TIME_MS.set(
                 market.record,
                 intervalMs == 0 ? 0 : (RuleClocks.getLatestMs(state.global) / intervalMs + 1) * intervalMs);
+        state.markets.indexFundingTime(market);
         clearSamples(market);
     }
 
