@@ -4,11 +4,12 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import ccxt from "ccxt";
 import { Deployment, waitUntil } from "./deployment.js";
+import { Firm } from "./firm.js";
 
 const SYMBOL = "BTC/USDT:USDT";
 const deployment = new Deployment(process.env.LUCERNA_DIR);
 const clients = [];
-let maker, makerElsewhere, taker, takerElsewhere, makerAccount, oracle;
+let maker, makerElsewhere, taker, takerElsewhere, makerAccount, oracle, firm;
 
 function createClient(account, gatewayIndex) {
   const host = `127.0.0.1:${deployment.listWebPorts()[gatewayIndex]}`;
@@ -209,6 +210,17 @@ test("reports no success and no missing order for cancels without a majority", a
   await maker.cancelAllOrders(SYMBOL);
 });
 
+test("an owner funds two sub-accounts, blocks one, and pays the rates of its fee tier", async () => {
+  firm = await Firm.createFirm(deployment, async (key, gatewayIndex) => {
+    const client = createClient(key, gatewayIndex);
+    await waitForLogin(client);
+    return client;
+  });
+  await firm.checkFeeTierChange();
+  await firm.blockRunningBot();
+  await firm.checkState();
+});
+
 test("keeps watching the book, trades and orders through a leader kill and an upgrade", async () => {
   const failures = [];
   const [closedOrderIds, tradeIds] = [new Set(), new Set()];
@@ -273,6 +285,8 @@ test("keeps watching the book, trades and orders through a leader kill and an up
     isWatching = false;
   }
 });
+
+test("the owner's transfers, block and fee tier outlast the leader kill and the upgrade", () => firm.checkState());
 
 test("watches both sides of a deleveraging among the accounts' trades", async () => {
   const account = await deployment.createAccount("read,trade");

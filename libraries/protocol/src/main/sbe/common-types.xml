@@ -40,6 +40,8 @@
     <choice name="withdraw">2</choice>
     <choice name="oracle">3</choice>
     <choice name="admin">4</choice>
+    <choice name="risk" sinceVersion="4">5</choice>
+    <choice name="manage" sinceVersion="4">6</choice>
   </set>
   <!-- MARKET and ACCOUNT equal the output routes. FILLS is every FillEvent of every account; it has no sequence of
        its own. -->
@@ -56,5 +58,6 @@
     <validValue name="UNAVAILABLE">4</validValue>
     <validValue name="WRONG_SLOT">5</validValue>
     <validValue name="UNSUPPORTED_VERSION">6</validValue>
+    <validValue name="UNKNOWN_SUB_ACCOUNT" sinceVersion="4">7</validValue>
   </enum>
 </types>

@@ -26,6 +26,7 @@
       <validValue name="INSURANCE">7</validValue>
       <validValue name="HAIRCUT">8</validValue>
       <validValue name="COLLECTED">9</validValue>
+      <validValue name="TRANSFER" sinceVersion="4">10</validValue>
     </enum>
     <enum name="HistoryRefusalReason" encodingType="uint8">
       <validValue name="NO_ARCHIVE">0</validValue>

@@ -31,6 +31,16 @@
     <field name="connectionNumber" id="4" type="int64"/>
     <field name="loginId" id="5" type="int64"/>
   </sbe:message>
+  <!-- A LoginInput with one more field. If subAccountId is a sub-account of the key's account, the LoginOutput has that
+       accountId, so that the gateway serves its reads. A gateway sends it only to a leader that runs rules version 5 or later. -->
+  <sbe:message name="SubAccountLoginInput" id="110" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="slot" id="2" type="uint16"/>
+    <field name="cancelOnDisconnect" id="3" type="Flag"/>
+    <field name="connectionNumber" id="4" type="int64"/>
+    <field name="loginId" id="5" type="int64"/>
+    <field name="subAccountId" id="6" type="int32"/>
+  </sbe:message>
   <!-- commands is a message list with consecutive sequence numbers from firstSequence. The previous number forwarded
        on this connection is firstSequence - 1 - skippedCount. Numbers up to the last one of the session are resends
        and get their stored Result; the others execute only if that previous number is the last one of the session.

@@ -45,6 +45,10 @@
     <field name="connectionNumber" id="4" type="int64"/>
     <field name="proof" id="5" type="Bytes32"/>
   </sbe:message>
+  <!-- May precede the Login of an owner's key. The connection then reads and streams this sub-account, and may send no Requests. -->
+  <sbe:message name="SelectSubAccount" id="145" sinceVersion="4">
+    <field name="subAccountId" id="1" type="int32"/>
+  </sbe:message>
   <!-- commands is a message list of at most 256 commands, numbered from firstSequence; numbers increase strictly on
        a connection. The client holds the outcome of every number up to confirmedSequence, and sends no number over
        confirmedSequence + windowSize. expiresAtMs is a log time or a negated request time; 0 selects 5 s from the receipt. -->

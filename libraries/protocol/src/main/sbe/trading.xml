@@ -83,6 +83,10 @@
       <validValue name="INSUFFICIENT_FUNDS">41</validValue>
       <validValue name="WITHDRAWALS_PAUSED">42</validValue>
       <validValue name="UNKNOWN_ACCOUNT">43</validValue>
+      <validValue name="TRADING_BLOCKED" sinceVersion="4">44</validValue>
+      <validValue name="REDUCE_ONLY_REQUIRED" sinceVersion="4">45</validValue>
+      <validValue name="ORDER_NOTIONAL_LIMIT" sinceVersion="4">46</validValue>
+      <validValue name="POSITION_NOTIONAL_LIMIT" sinceVersion="4">47</validValue>
       <validValue name="BAD_SIGNATURE">60</validValue>
       <validValue name="STALE_ADMIN_SEQUENCE">61</validValue>
       <validValue name="INVALID_PARAMETER">62</validValue>
@@ -111,6 +115,7 @@
       <validValue name="LIMIT_EXCEEDED" sinceVersion="4">18</validValue>
       <validValue name="POST_ONLY_WOULD_CROSS" sinceVersion="4">19</validValue>
       <validValue name="QUOTE_PROTECTION" sinceVersion="4">20</validValue>
+      <validValue name="RISK_CONTROL" sinceVersion="4">28</validValue>
     </enum>
     <enum name="FillKind" encodingType="uint8">
       <validValue name="MAKER">0</validValue>
@@ -124,6 +129,18 @@
       <validValue name="FUNDING">2</validValue>
       <validValue name="INSURANCE">4</validValue>
       <validValue name="HAIRCUT" sinceVersion="2">5</validValue>
+      <validValue name="TRANSFER" sinceVersion="4">6</validValue>
+    </enum>
+    <!-- OWNER covers an account together with its sub-accounts. -->
+    <enum name="RiskLevel" encodingType="uint8">
+      <validValue name="OWNER" sinceVersion="4">0</validValue>
+      <validValue name="ACCOUNT" sinceVersion="4">1</validValue>
+      <validValue name="KEY" sinceVersion="4">2</validValue>
+    </enum>
+    <enum name="TradingState" encodingType="uint8">
+      <validValue name="ACTIVE" sinceVersion="4">0</validValue>
+      <validValue name="REDUCE_ONLY" sinceVersion="4">1</validValue>
+      <validValue name="BLOCKED" sinceVersion="4">2</validValue>
     </enum>
     <!-- CREATE renews a valid listen key, or replaces one that has ended. RENEW and DELETE change only a valid one. -->
     <enum name="ListenKeyAction" encodingType="uint8">
@@ -277,6 +294,50 @@
     <data name="commands" id="3" type="Bytes"/>
   </sbe:message>
 
+  <!-- ===== Commands of an owner (44-49), which is a trader's account that is no sub-account. With INVALID_PARAMETER, the
+       orderId of the Result is the id of the field ===== -->
+  <!-- Needs the manage scope. name is unique for the owner, starts with a letter, has letters, digits, '-' and '_', and is not "owner". The Result value is the id of the
+       sub-account, also with ALREADY_EXISTS. The gateway sets minId, here and in CreateKey. -->
+  <sbe:message name="CreateSubAccount" id="44" sinceVersion="4">
+    <field name="minId" id="1" type="int32"/>
+    <field name="name" id="2" type="Symbol"/>
+  </sbe:message>
+  <!-- Needs the manage scope. scopes are among the sender's, and among read, trade and, on the owner's own account, risk. The
+       Result value is the key id. KeyQuery returns the secret. -->
+  <sbe:message name="CreateKey" id="45" sinceVersion="4">
+    <field name="minId" id="1" type="int32"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="scopes" id="3" type="Scopes"/>
+  </sbe:message>
+  <!-- Needs the manage scope. Revokes another key of the owner's accounts, whose scopes are among the sender's. -->
+  <sbe:message name="DeleteKey" id="46" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
+  </sbe:message>
+  <!-- Needs the manage scope. Moves withdrawable cash between two accounts of the owner. The Result value numbers the owner's
+       transfers. For 10 minutes, a repeat of an optional clientTransferId moves nothing. -->
+  <sbe:message name="Transfer" id="47" sinceVersion="4">
+    <field name="sourceAccountId" id="1" type="int32"/>
+    <field name="targetAccountId" id="2" type="int32"/>
+    <field name="amount" id="3" type="int64"/>
+    <data name="clientTransferId" id="4" type="ShortText"/>
+  </sbe:message>
+  <!-- Needs the risk scope. targetId is the id of the owner, of one of its accounts or of one of their keys. A stricter state
+       cancels orders, and the Result value counts them. -->
+  <sbe:message name="SetTradingState" id="48" sinceVersion="4">
+    <field name="level" id="1" type="RiskLevel"/>
+    <field name="targetId" id="2" type="int32"/>
+    <field name="state" id="3" type="TradingState"/>
+  </sbe:message>
+  <!-- Needs the risk scope. The limits apply in each market, at the mark; 0 is no limit. preventsSelfTrades is only for the level
+       OWNER, and makes all its accounts count as one in self-trade prevention. -->
+  <sbe:message name="SetRiskLimits" id="49" sinceVersion="4">
+    <field name="level" id="1" type="RiskLevel"/>
+    <field name="targetId" id="2" type="int32"/>
+    <field name="maxOrderNotional" id="3" type="int64"/>
+    <field name="maxPositionNotional" id="4" type="int64"/>
+    <field name="preventsSelfTrades" id="5" type="Flag"/>
+  </sbe:message>
+
   <!-- ===== Administration commands (20-39) ===== -->
   <!-- Creates the account or changes its limits; 0 selects a default. A deposit also creates its account. Gateways
        enforce requestsPerSecond. -->
@@ -361,6 +422,17 @@
   <sbe:message name="SetInsuranceCap" id="36" sinceVersion="4">
     <field name="capPpm" id="1" type="int32"/>
     <field name="windowMs" id="2" type="int64"/>
+  </sbe:message>
+  <!-- Defines or changes a fee tier from 1 to 15. No tier's rebate may exceed any tier's takerFeePpm. -->
+  <sbe:message name="SetFeeTier" id="37" sinceVersion="4">
+    <field name="feeTier" id="1" type="int32"/>
+    <field name="makerFeePpm" id="2" type="int32"/>
+    <field name="takerFeePpm" id="3" type="int32"/>
+  </sbe:message>
+  <!-- Assigns a defined tier, or 0 for the rates of the markets, to an owner and its sub-accounts. -->
+  <sbe:message name="AssignFeeTier" id="38" sinceVersion="4">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="feeTier" id="2" type="int32"/>
   </sbe:message>
 
   <!-- ===== Result (40), on the GATEWAY route ===== -->
@@ -513,6 +585,14 @@
     <data name="cursor" id="3" type="Bytes"/>
   </sbe:message>
   <sbe:message name="ExchangeQuery" id="76">
+  </sbe:message>
+  <!-- A private query. A sub-account gets only the rows that apply to it, and a key without the read scope only the fees. -->
+  <sbe:message name="OwnerQuery" id="78" sinceVersion="4">
+    <field name="accountId" id="1" type="int32" description="0 selects the account of the session. Another value needs the admin scope"/>
+  </sbe:message>
+  <!-- A private query about an unrevoked key that CreateKey made. Only the key that sent that command gets the reply. -->
+  <sbe:message name="KeyQuery" id="79" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="QueryError" id="80">
     <field name="code" id="1" type="ResultCode"/>
@@ -668,5 +748,41 @@
     <field name="insuranceCapPpm" id="40" type="OptionalInt32" sinceVersion="4"/>
     <field name="insuranceWindowMs" id="41" type="OptionalInt64" sinceVersion="4"/>
     <field name="insuranceCap" id="42" type="OptionalInt64" sinceVersion="4"/>
+  </sbe:message>
+  <!-- keys are the unrevoked ones that CreateKey made. controls are the first 1,024 by (level, targetId) that restrict anything. -->
+  <sbe:message name="OwnerReply" id="88" sinceVersion="4">
+    <field name="ownerId" id="1" type="int32"/>
+    <field name="feeTier" id="2" type="int32"/>
+    <group name="feeTiers" id="3">
+      <field name="feeTier" id="4" type="int32"/>
+      <field name="makerFeePpm" id="5" type="int32"/>
+      <field name="takerFeePpm" id="6" type="int32"/>
+    </group>
+    <group name="subAccounts" id="7">
+      <field name="accountId" id="8" type="int32"/>
+      <field name="name" id="9" type="Symbol"/>
+      <field name="createTimeMs" id="10" type="int64"/>
+      <field name="cash" id="11" type="int64"/>
+    </group>
+    <group name="keys" id="12">
+      <field name="keyId" id="13" type="int32"/>
+      <field name="accountId" id="14" type="int32"/>
+      <field name="creatorKeyId" id="15" type="int32"/>
+      <field name="scopes" id="16" type="Scopes"/>
+    </group>
+    <group name="controls" id="17">
+      <field name="level" id="18" type="RiskLevel"/>
+      <field name="targetId" id="19" type="int32"/>
+      <field name="state" id="20" type="TradingState"/>
+      <field name="maxOrderNotional" id="21" type="int64"/>
+      <field name="maxPositionNotional" id="22" type="int64"/>
+      <field name="preventsSelfTrades" id="23" type="Flag"/>
+    </group>
+  </sbe:message>
+  <!-- The key's secret is the lowercase hexadecimal form of secret, which the gateway sets. -->
+  <sbe:message name="KeyReply" id="89" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="creatorKeyId" id="2" type="int32"/>
+    <field name="secret" id="3" type="Bytes32"/>
   </sbe:message>
 </sbe:messageSchema>

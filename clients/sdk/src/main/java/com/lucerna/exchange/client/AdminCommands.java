@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AssignFeeTierEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -16,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
+import com.lucerna.exchange.protocol.sbe.SetFeeTierEncoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
@@ -52,12 +54,7 @@ public final class AdminCommands {
     /** Activates a key, whose secret is {@link ApiKey#derive}. */
     public AdminCommands issueKey(int keyId, int accountId, Set<Scope> scopes) {
         IssueKeyEncoder issue = list.begin(new IssueKeyEncoder()).keyId(keyId).accountId(accountId);
-        issue.scopes()
-                .read(scopes.contains(Scope.READ))
-                .trade(scopes.contains(Scope.TRADE))
-                .withdraw(scopes.contains(Scope.WITHDRAW))
-                .oracle(scopes.contains(Scope.ORACLE))
-                .admin(scopes.contains(Scope.ADMIN));
+        Scope.encodeScopes(scopes, issue.scopes());
         return append(issue);
     }
 
@@ -127,6 +124,20 @@ public final class AdminCommands {
     /** Lets one market draw at most {@code capPpm} of the insurance fund in a window of {@code windowMs}. */
     public AdminCommands setInsuranceCap(int capPpm, long windowMs) {
         return append(list.begin(new SetInsuranceCapEncoder()).capPpm(capPpm).windowMs(windowMs));
+    }
+
+    /** Defines or changes a fee tier from 1 to 15. A negative {@code makerFeePpm} is a rebate, and may not exceed any tier's taker rate. */
+    public AdminCommands setFeeTier(int feeTier, int makerFeePpm, int takerFeePpm) {
+        return append(list.begin(new SetFeeTierEncoder())
+                .feeTier(feeTier)
+                .makerFeePpm(makerFeePpm)
+                .takerFeePpm(takerFeePpm));
+    }
+
+    /** Assigns a fee tier to an owner and its sub-accounts; 0 selects the rates of the markets. */
+    public AdminCommands assignFeeTier(int accountId, int feeTier) {
+        return append(
+                list.begin(new AssignFeeTierEncoder()).accountId(accountId).feeTier(feeTier));
     }
 
     /** Sets the time from a lost connection to cancel-on-disconnect. */

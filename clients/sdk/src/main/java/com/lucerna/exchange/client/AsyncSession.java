@@ -2,13 +2,16 @@ package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.client.connection.GatewayConnector;
 import com.lucerna.exchange.client.stream.Subscription;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.KeyReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +128,20 @@ public final class AsyncSession {
 
     public CompletableFuture<AccountState> readAccount() {
         return read(Queries.encodeAccountQuery(), AccountState::decode);
+    }
+
+    /** Needs rules version 5. */
+    public CompletableFuture<OwnerState> readOwner() {
+        return read(Queries.encodeOwnerQuery(0), OwnerState::decode);
+    }
+
+    /** Reads the secret of an unrevoked key that this session's key has created. */
+    public CompletableFuture<ApiKey> readCreatedKey(int keyId) {
+        return read(Queries.encodeKeyQuery(keyId), (buffer, offset) -> {
+            byte[] secret = new byte[KeyReplyDecoder.secretLength()];
+            Messages.wrapDecoder(new KeyReplyDecoder(), buffer, offset).getSecret(secret, 0, secret.length);
+            return new ApiKey(keyId, HexFormat.of().formatHex(secret));
+        });
     }
 
     /** Reads every open order of the account, page by page; {@code marketId} 0 means all markets. */

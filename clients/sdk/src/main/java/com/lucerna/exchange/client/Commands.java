@@ -11,6 +11,9 @@ import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.CreateKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.CreateSubAccountEncoder;
+import com.lucerna.exchange.protocol.sbe.DeleteKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
@@ -22,16 +25,22 @@ import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
 import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionEncoder;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeEncoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionEncoder;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsEncoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TradingState;
+import com.lucerna.exchange.protocol.sbe.TransferEncoder;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawEncoder;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -199,6 +208,65 @@ public final class Commands {
     /** Debits {@code amount} cash units, which the registry pays once a checkpoint covers them. */
     public Commands withdraw(long amount) {
         return append(list.begin(new WithdrawEncoder()).amount(amount));
+    }
+
+    /** Creates a sub-account, whose id is the result's {@code value}. Needs the manage scope. */
+    public Commands createSubAccount(String name) {
+        return append(list.begin(new CreateSubAccountEncoder())
+                .name(WireFields.checkText("name", name, CreateSubAccountEncoder.nameLength())));
+    }
+
+    /** Creates a key for one of the owner's accounts. The result's {@code value} is the id for {@link ExchangeClient#getCreatedKey}. Needs the manage scope and all of {@code scopes}. */
+    public Commands createKey(int accountId, Set<Scope> scopes) {
+        CreateKeyEncoder command = list.begin(new CreateKeyEncoder()).accountId(accountId);
+        Scope.encodeScopes(scopes, command.scopes());
+        return append(command);
+    }
+
+    /** Revokes another key of the owner's accounts. Needs the manage scope and all of that key's. */
+    public Commands deleteKey(int keyId) {
+        return append(list.begin(new DeleteKeyEncoder()).keyId(keyId));
+    }
+
+    /**
+     * Moves {@code amount} withdrawable cash units between two accounts of the owner. Needs the manage scope.
+     *
+     * @param clientTransferId unless it is empty, a repeat from any session within 10 minutes moves nothing
+     */
+    public Commands transferCash(int sourceAccountId, int targetAccountId, long amount, String clientTransferId) {
+        return append(list.begin(new TransferEncoder())
+                .sourceAccountId(sourceAccountId)
+                .targetAccountId(targetAccountId)
+                .amount(amount)
+                .clientTransferId(
+                        WireFields.checkText("clientTransferId", clientTransferId, Limits.MAX_CLIENT_ORDER_ID_LENGTH)));
+    }
+
+    /** Sets the state of the owner, of one of its accounts or of a key. A stricter state cancels orders. Needs the risk scope. */
+    public Commands setTradingState(RiskLevel level, int targetId, TradingState state) {
+        return append(list.begin(new SetTradingStateEncoder())
+                .level(level)
+                .targetId(targetId)
+                .state(state));
+    }
+
+    /**
+     * Sets limits in cash units that apply in each market; 0 is no limit. Needs the risk scope.
+     *
+     * @param preventsSelfTrades only for {@link RiskLevel#OWNER}: whether all its accounts count as one in self-trade prevention
+     */
+    public Commands setRiskLimits(
+            RiskLevel level,
+            int targetId,
+            long maxOrderNotional,
+            long maxPositionNotional,
+            boolean preventsSelfTrades) {
+        return append(list.begin(new SetRiskLimitsEncoder())
+                .level(level)
+                .targetId(targetId)
+                .maxOrderNotional(maxOrderNotional)
+                .maxPositionNotional(maxPositionNotional)
+                .preventsSelfTrades(preventsSelfTrades ? Flag.YES : Flag.NO));
     }
 
     /** Reports index prices as one source. Needs the oracle scope. */

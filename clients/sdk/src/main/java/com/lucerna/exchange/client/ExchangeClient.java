@@ -1,6 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.client.stream.Subscription;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.nio.file.Path;
@@ -247,6 +248,15 @@ public final class ExchangeClient implements AutoCloseable {
 
     public AccountState getAccount() {
         return read(AsyncSession::readAccount);
+    }
+
+    public OwnerState getOwner() {
+        return read(AsyncSession::readOwner);
+    }
+
+    /** See {@link AsyncSession#readCreatedKey}. */
+    public ApiKey getCreatedKey(int keyId) {
+        return read(async -> async.readCreatedKey(keyId));
     }
 
     /** Returns the account's open orders in a market, or in all markets for {@code marketId} 0. */

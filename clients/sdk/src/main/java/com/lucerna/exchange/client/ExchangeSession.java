@@ -121,6 +121,10 @@ public final class ExchangeSession {
         MessageListWriter list = commands.getList();
         try {
             commands.checkFrameLimits();
+            if (options.subAccountId() != 0) {
+                throw new IllegalArgumentException("a session with subAccountId=" + options.subAccountId()
+                        + " only reads; use a key of that sub-account");
+            }
             submissionOrder.recordBatch(list);
             if (!hasLoggedIn
                     || isClosed

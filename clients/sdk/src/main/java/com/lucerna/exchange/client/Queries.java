@@ -8,9 +8,11 @@ import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.KeyQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryEncoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -43,6 +45,15 @@ public final class Queries {
 
     public static byte[] encodeQuoteGroupQuery(int groupId) {
         return encodeQuery(new QuoteGroupQueryEncoder(), query -> query.groupId(WireFields.checkGroupId(groupId)));
+    }
+
+    /** {@code accountId} 0 selects the session's account. Another needs the admin scope. */
+    public static byte[] encodeOwnerQuery(int accountId) {
+        return encodeQuery(new OwnerQueryEncoder(), query -> query.accountId(accountId));
+    }
+
+    public static byte[] encodeKeyQuery(int keyId) {
+        return encodeQuery(new KeyQueryEncoder(), query -> query.keyId(keyId));
     }
 
     public static byte[] encodeMarketsQuery(int marketId) {

@@ -14,6 +14,7 @@ import java.util.List;
  * @param holdTimeoutMs how long a request waits for a connection before the SDK refuses it
  * @param responseTimeoutMs the silence of a gateway that owes a reply, after which the next one is tried
  * @param maxPendingRequests the most requests without an outcome, sent or not
+ * @param subAccountId the sub-account that an owner's key reads and streams in place of its own account, or 0
  */
 public record SessionOptions(
         List<InetSocketAddress> gateways,
@@ -23,7 +24,8 @@ public record SessionOptions(
         int requestLifetimeMs,
         int holdTimeoutMs,
         int responseTimeoutMs,
-        int maxPendingRequests)
+        int maxPendingRequests,
+        int subAccountId)
         implements ConnectionOptions {
     public SessionOptions {
         if (gateways.isEmpty()) {
@@ -33,7 +35,7 @@ public record SessionOptions(
     }
 
     public static SessionOptions createDefault(List<InetSocketAddress> gateways, ApiKey apiKey) {
-        return new SessionOptions(gateways, apiKey, 0, false, 5_000, 800, 2_000, 1 << 18);
+        return new SessionOptions(gateways, apiKey, 0, false, 5_000, 800, 2_000, 1 << 18, 0);
     }
 
     public SessionOptions withSlot(int newSlot) {
@@ -45,7 +47,8 @@ public record SessionOptions(
                 requestLifetimeMs,
                 holdTimeoutMs,
                 responseTimeoutMs,
-                maxPendingRequests);
+                maxPendingRequests,
+                subAccountId);
     }
 
     public SessionOptions withCancelOnDisconnect(boolean isEnabled) {
@@ -57,7 +60,8 @@ public record SessionOptions(
                 requestLifetimeMs,
                 holdTimeoutMs,
                 responseTimeoutMs,
-                maxPendingRequests);
+                maxPendingRequests,
+                subAccountId);
     }
 
     public SessionOptions withTimeouts(int newRequestLifetimeMs, int newHoldTimeoutMs, int newResponseTimeoutMs) {
@@ -69,6 +73,21 @@ public record SessionOptions(
                 newRequestLifetimeMs,
                 newHoldTimeoutMs,
                 newResponseTimeoutMs,
-                maxPendingRequests);
+                maxPendingRequests,
+                subAccountId);
+    }
+
+    /** Such a session submits no commands. Each one needs a slot of its own. */
+    public SessionOptions withSubAccount(int newSubAccountId) {
+        return new SessionOptions(
+                gateways,
+                apiKey,
+                slot,
+                cancelOnDisconnect,
+                requestLifetimeMs,
+                holdTimeoutMs,
+                responseTimeoutMs,
+                maxPendingRequests,
+                newSubAccountId);
     }
 }

@@ -71,6 +71,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V5;
     }
 
+    /** A stop keeps the id of the key that placed it, whose risk control applies when it fires. */
+    public boolean storesKeysOfStops() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean storesResultTime() {
         return version >= RulesVersion.V3;
     }

@@ -47,7 +47,7 @@ class DeterminismRulesTest {
             "java\\.math\\.BigInteger",
             "java\\.nio\\.(ByteOrder|charset\\.\\w+)",
             "java\\.util\\.(List|ArrayList|Iterator|Arrays|Objects|Optional|Locale|HexFormat|function\\.\\w+)",
-            "java\\.util\\.stream\\.(Stream|IntStream)",
+            "java\\.util\\.stream\\.(Stream|IntStream|LongStream)",
             "java\\.util\\.concurrent\\.atomic\\.Atomic(Integer|Long)",
             "boolean|byte|char|short|int|long|void"));
 

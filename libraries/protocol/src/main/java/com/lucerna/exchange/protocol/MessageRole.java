@@ -9,6 +9,9 @@ public enum MessageRole {
     /** Its enum values are not validated, because the gateway has a specific answer to each undefined one. */
     CLIENT_FRAME(130, 149);
 
+    private static final int FIRST_OWNER_COMMAND_ID = 44;
+    private static final int LAST_OWNER_COMMAND_ID = 49;
+
     private final int firstTemplateId;
     private final int lastTemplateId;
 
@@ -18,6 +21,7 @@ public enum MessageRole {
     }
 
     boolean includesTemplate(int templateId) {
-        return templateId >= firstTemplateId && templateId <= lastTemplateId;
+        return (templateId >= firstTemplateId && templateId <= lastTemplateId)
+                || (this == COMMAND && templateId >= FIRST_OWNER_COMMAND_ID && templateId <= LAST_OWNER_COMMAND_ID);
     }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  *
  * @param orders for commands that may add risk, and for the match steps of all commands
  * @param cancels for commands that reduce risk
+ * @param riskControls for risk controls and revocations, so that the account's trading programs cannot starve them
  * @param replyBlocks for the size of the replies to reads
  * @param resumes for what a client repeats after a reconnect and must not be refused: resends and subscribes
  * @param pacing the rate of commands that can match while the account's window is full
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 record AccountBudget(
         TokenBucket orders,
         TokenBucket cancels,
+        TokenBucket riskControls,
         TokenBucket reads,
         TokenBucket replyBlocks,
         TokenBucket resumes,
@@ -33,6 +35,7 @@ record AccountBudget(
     /** At the default rate limit, enough for the fastest depth subscription in each of 120 markets. */
     private static final int DEPTH_LEVELS_PER_READ = 250;
 
+    private static final int RISK_CONTROLS_PER_SECOND = 100;
     private static final int MIN_WINDOW_SIZE = 8;
     private static final long WINDOW_NS = MILLISECONDS.toNanos(8);
     private static final int PACING_FACTOR = 2;
@@ -43,6 +46,7 @@ record AccountBudget(
 
     static AccountBudget createFull(long nowNs) {
         return new AccountBudget(
+                new TokenBucket(nowNs),
                 new TokenBucket(nowNs),
                 new TokenBucket(nowNs),
                 new TokenBucket(nowNs),
@@ -64,6 +68,7 @@ record AccountBudget(
         orders.setRate(orderRate);
         pacing.setRate(PACING_FACTOR * orderRate);
         cancels.setRate(cancelRate);
+        riskControls.setRate(RISK_CONTROLS_PER_SECOND);
         reads.setRate(readRate);
         replyBlocks.setRate(readRate);
         resumes.setRate(Math.max(orderRate + cancelRate, Limits.SESSION_WINDOW_SIZE));

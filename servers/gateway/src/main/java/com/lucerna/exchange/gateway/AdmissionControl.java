@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
@@ -22,6 +23,8 @@ import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,7 @@ final class AdmissionControl {
     enum CommandClass {
         NORMAL,
         RISK_REDUCING,
-        /** A price report or an administration command from a key with that scope. It has no rate limit. */
+        /** A price report, an administration command, a risk control or a revocation, from a key with that scope. */
         PRIVILEGED
     }
 
@@ -89,6 +92,10 @@ final class AdmissionControl {
                         : CommandClass.NORMAL;
             case ReportPricesDecoder.TEMPLATE_ID ->
                 ScopesDecoder.oracle(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
+            case SetTradingStateDecoder.TEMPLATE_ID, SetRiskLimitsDecoder.TEMPLATE_ID ->
+                ScopesDecoder.risk(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
+            case DeleteKeyDecoder.TEMPLATE_ID ->
+                ScopesDecoder.manage(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
             case AdministerDecoder.TEMPLATE_ID ->
                 ScopesDecoder.admin(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
             default -> CommandClass.NORMAL;

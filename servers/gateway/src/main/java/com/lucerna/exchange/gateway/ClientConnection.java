@@ -8,9 +8,11 @@ import com.lucerna.exchange.protocol.sbe.AbsenceDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.protocol.sbe.SelectSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,14 @@ final class ClientConnection implements FeedSink {
 
     /** From the {@code Absence} before the login, or 0. */
     int absenceMs;
+    /** From the {@code SelectSubAccount} before the login, or 0. The session's commands would not act on it, so none is accepted. */
+    int subAccountId;
+
+    /** The master secret that the login proved. */
+    @Nullable
+    Supplier<byte[]> masterSecret;
+
+    int keyId;
 
     boolean cancelsOnDisconnect;
     int sessionId;
@@ -128,10 +138,12 @@ final class ClientConnection implements FeedSink {
 
     /** Returns whether the client may send this frame in its present state. */
     boolean isFrameExpected(int templateId) {
-        boolean isLoginFrame = templateId == LoginDecoder.TEMPLATE_ID || templateId == AbsenceDecoder.TEMPLATE_ID;
+        boolean isLoginFrame = templateId == LoginDecoder.TEMPLATE_ID
+                || templateId == AbsenceDecoder.TEMPLATE_ID
+                || templateId == SelectSubAccountDecoder.TEMPLATE_ID;
         return switch (state) {
             case AWAITING_LOGIN -> isLoginFrame;
-            case ACTIVE -> !isLoginFrame;
+            case ACTIVE -> !isLoginFrame && (subAccountId == 0 || templateId != RequestsDecoder.TEMPLATE_ID);
             case OBSERVING -> !isLoginFrame && templateId != RequestsDecoder.TEMPLATE_ID;
             default -> false;
         };

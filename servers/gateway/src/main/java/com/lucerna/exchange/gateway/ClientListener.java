@@ -18,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.protocol.sbe.SelectSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
 import com.lucerna.exchange.transport.Link;
@@ -25,8 +26,10 @@ import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the frames of client connections, and passes each to the service that handles it. */
 final class ClientListener implements LinkListener {
@@ -41,7 +44,12 @@ final class ClientListener implements LinkListener {
             Consumer<ClientConnection> releaseConnection) {}
 
     /** The attachment of a link on its way to another shard: a copy of its authenticated {@code Login}. */
-    private record TransferredLogin(DirectBuffer frame, BooleanSupplier isSecretRetired, int absenceMs) {}
+    private record TransferredLogin(
+            DirectBuffer frame,
+            BooleanSupplier isSecretRetired,
+            int absenceMs,
+            int subAccountId,
+            @Nullable Supplier<byte[]> masterSecret) {}
 
     private final int shardIndex;
     private final ShardRoles roles;
@@ -69,6 +77,8 @@ final class ClientListener implements LinkListener {
         if (attachment instanceof TransferredLogin login) {
             client.isSecretRetired = login.isSecretRetired();
             client.absenceMs = login.absenceMs();
+            client.subAccountId = login.subAccountId();
+            client.masterSecret = login.masterSecret();
             services.sessions().startSession(client, wrapDecoder(loginDecoder, login.frame(), 0));
         } else {
             services.sessions().sendHello(client);
@@ -89,8 +99,12 @@ final class ClientListener implements LinkListener {
         if (target != null) {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
-            client.link.setAttachment(
-                    new TransferredLogin(new UnsafeBuffer(frame), client.isSecretRetired, client.absenceMs));
+            client.link.setAttachment(new TransferredLogin(
+                    new UnsafeBuffer(frame),
+                    client.isSecretRetired,
+                    client.absenceMs,
+                    client.subAccountId,
+                    client.masterSecret));
             if (client.link.transferTo(target.network(), target.listener())) {
                 detachClient(client);
                 return;
@@ -151,6 +165,11 @@ final class ClientListener implements LinkListener {
                 client.absenceMs =
                         wrapDecoder(new AbsenceDecoder(), buffer, offset).durationMs();
                 ProtocolException.checkField("durationMs", client.absenceMs, 0, Integer.MAX_VALUE);
+            }
+            case SelectSubAccountDecoder.TEMPLATE_ID -> {
+                client.subAccountId = wrapDecoder(new SelectSubAccountDecoder(), buffer, offset)
+                        .subAccountId();
+                ProtocolException.checkField("subAccountId", client.subAccountId, 1, Limits.MAX_ACCOUNT_ID);
             }
             case SubscribeDecoder.TEMPLATE_ID ->
                 services.subscriptions().onSubscribe(client, wrapDecoder(subscribeDecoder, buffer, offset));

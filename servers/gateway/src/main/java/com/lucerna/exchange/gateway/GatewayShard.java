@@ -94,7 +94,7 @@ public final class GatewayShard implements Agent {
         var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, throttle, clients, output);
         sessions = new SessionService(gateway, parts, disconnects, random, this::releaseConnection);
         balancer = new SessionBalancer(output, nextTickNs);
-        var intake = new RequestIntake(parts, balancer);
+        var intake = new RequestIntake(parts, balancer, gateway.getHistory());
         stallMonitor = new FeedStallMonitor(parts, feeds);
         logouts = new LogoutConfirmer(parts, sessions);
         outcomes = new OutcomeTracker(parts, settings, logouts);

@@ -14,8 +14,10 @@ import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
 import java.nio.ByteOrder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -142,6 +144,12 @@ final class InputSender {
             if (queue.getState(sendPosition) != InputQueue.DONE && isSupported(leader, sendPosition)) {
                 boolean isTimed = isUncleanDisconnect(sendPosition) && leader.acceptsTimedDisconnects();
                 int messageLength = isTimed ? TIMED_DISCONNECT_BYTES : queue.getMessageLength(sendPosition);
+                // Earlier rules have no sub-accounts, so the output of a plain login refuses the client.
+                boolean isDowngradedLogin = !leader.acceptsAbsences()
+                        && getTemplateId(sendPosition) == SubAccountLoginInputEncoder.TEMPLATE_ID;
+                if (isDowngradedLogin) {
+                    messageLength = Messages.HEADER_BYTES + LoginInputEncoder.BLOCK_LENGTH;
+                }
                 int messageOffset = frameLength + MessageList.LENGTH_BYTES;
                 if (messageOffset + messageLength > frame.capacity()) {
                     break;
@@ -157,6 +165,12 @@ final class InputSender {
                     frame.putBytes(
                             messageOffset, queue.getBuffer(), queue.getMessageOffset(sendPosition), messageLength);
                 }
+                if (isDowngradedLogin) {
+                    frame.putInt(
+                            messageOffset,
+                            MessageWriter.getHeader(LoginInputEncoder.TEMPLATE_ID),
+                            ByteOrder.LITTLE_ENDIAN);
+                }
                 frameLength = messageOffset + messageLength;
             }
             sendPosition = queue.getNextPosition(sendPosition);
@@ -171,9 +185,11 @@ final class InputSender {
     }
 
     private boolean isSupported(OperatorLink leader, long position) {
-        return leader.acceptsAbsences()
-                || Messages.getTemplateId(queue.getBuffer(), queue.getMessageOffset(position))
-                        != AbsenceInputDecoder.TEMPLATE_ID;
+        return leader.acceptsAbsences() || getTemplateId(position) != AbsenceInputDecoder.TEMPLATE_ID;
+    }
+
+    private int getTemplateId(long position) {
+        return Messages.getTemplateId(queue.getBuffer(), queue.getMessageOffset(position));
     }
 
     /** If it returns true, {@link #disconnectDecoder} reads the entry. */

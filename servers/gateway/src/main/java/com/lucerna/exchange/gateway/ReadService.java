@@ -19,9 +19,11 @@ import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.KeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
@@ -136,7 +138,7 @@ final class ReadService {
             sendError(client, read.readId(), ResultCode.MALFORMED);
         } else if (history != null
                 ? !HistoryQueries.isPermitted(history, client.accountId, client.scopes)
-                : isPrivate(Messages.getTemplateId(buffer, offset)) && !ScopesDecoder.read(client.scopes)) {
+                : !isPermitted(buffer, offset, client.scopes)) {
             sendError(client, read.readId(), ResultCode.NOT_PERMITTED);
         } else if (parts.admission().isMajorityLost()) {
             sendRefusal(client, read.readId(), parts.admission().getNoLeaderReason());
@@ -189,8 +191,20 @@ final class ReadService {
         return pending.isStarted;
     }
 
+    private static boolean isPermitted(DirectBuffer buffer, int offset, byte scopes) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == OwnerQueryDecoder.TEMPLATE_ID) {
+            return Messages.wrapDecoder(new OwnerQueryDecoder(), buffer, offset).accountId() == 0
+                    ? scopes != 0
+                    : ScopesDecoder.admin(scopes);
+        }
+        return !isPrivate(templateId) || ScopesDecoder.read(scopes);
+    }
+
     private static boolean isPrivate(int templateId) {
         return templateId == AccountQueryDecoder.TEMPLATE_ID
+                || templateId == OwnerQueryDecoder.TEMPLATE_ID
+                || templateId == KeyQueryDecoder.TEMPLATE_ID
                 || templateId == OrdersQueryDecoder.TEMPLATE_ID
                 || templateId == OrderQueryDecoder.TEMPLATE_ID
                 || templateId == QuoteGroupQueryDecoder.TEMPLATE_ID;
@@ -299,7 +313,12 @@ final class ReadService {
     private void completeRead(PendingRead pending, long position, DirectBuffer buffer, int offset, int length) {
         removeRead(pending, length);
         parts.metrics().reads.increment();
-        sendReply(pending.client, pending.readId, position, buffer, offset, length);
+        DirectBuffer reply = OwnerMessages.rewriteReply(pending.client, buffer, offset);
+        if (reply != null) {
+            sendReply(pending.client, pending.readId, position, reply, 0, reply.capacity());
+        } else {
+            sendReply(pending.client, pending.readId, position, buffer, offset, length);
+        }
     }
 
     private void removeRead(PendingRead pending, int replyBytes) {

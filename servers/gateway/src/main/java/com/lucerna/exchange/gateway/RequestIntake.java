@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
@@ -10,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class RequestIntake {
     private final ShardParts parts;
     private final InputQueue queue;
     private final SessionBalancer balancer;
+    private final ExchangeHistory history;
     private final RequestsInputEncoder inputEncoder = new RequestsInputEncoder();
     private final Verdict normal = new Verdict();
     private final Verdict riskReducing = new Verdict();
@@ -48,7 +51,8 @@ final class RequestIntake {
 
     private int matchingCount;
 
-    RequestIntake(ShardParts parts, SessionBalancer balancer) {
+    RequestIntake(ShardParts parts, SessionBalancer balancer, ExchangeHistory history) {
+        this.history = history;
         this.balancer = balancer;
         this.parts = parts;
         queue = parts.queue();
@@ -76,7 +80,14 @@ final class RequestIntake {
                 AdmissionControl.CommandClass.RISK_REDUCING,
                 client.getBudget().cancels(),
                 nowNs);
-        decide(client, privileged, AdmissionControl.CommandClass.PRIVILEGED, null, nowNs);
+        decide(
+                client,
+                privileged,
+                AdmissionControl.CommandClass.PRIVILEGED,
+                ScopesDecoder.admin(client.scopes) || ScopesDecoder.oracle(client.scopes)
+                        ? null
+                        : client.getBudget().riskControls(),
+                nowNs);
         if (resend.tokenCount > 0) {
             if (!queue.hasRoom()) {
                 parts.clients().close(client, CloseReason.SESSION_LOST, "the gateway has no room for resent requests");
@@ -104,6 +115,14 @@ final class RequestIntake {
             } else {
                 beginInput(client, runSequence, confirmedSequence, expiresAtMs)
                         .putCommands(buffer, itemOffsets[startIndex], itemOffsets[endIndex] - itemOffsets[startIndex]);
+                if (ScopesDecoder.manage(client.scopes)) {
+                    int endOffset = inputEncoder.limit();
+                    OwnerMessages.setMinIds(
+                            inputEncoder.buffer(),
+                            endOffset - (itemOffsets[endIndex] - itemOffsets[startIndex]),
+                            endOffset,
+                            history);
+                }
                 commitInput(client, runSequence, endIndex - startIndex, nowNs);
             }
         }

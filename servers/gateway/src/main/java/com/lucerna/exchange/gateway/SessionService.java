@@ -26,6 +26,7 @@ import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.ScopesEncoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputEncoder;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Authenticates connections, and logs the start and end of each. */
 final class SessionService {
@@ -135,6 +137,7 @@ final class SessionService {
             return;
         }
         long loginId = nextLoginId++;
+        client.keyId = login.keyId();
         client.cancelsOnDisconnect = login.cancelOnDisconnect() == Flag.YES;
         client.loginInput = new byte[Messages.HEADER_BYTES + LoginInputEncoder.BLOCK_LENGTH];
         MessageWriter.beginMessage(loginEncoder, new UnsafeBuffer(client.loginInput), 0)
@@ -180,14 +183,12 @@ final class SessionService {
         long loginId = login.loginId();
         if (!loginsById.containsKey(loginId)) {
             InputQueue queue = parts.queue();
-            queue.begin(loginEncoder)
-                    .buffer()
-                    .putBytes(
-                            loginEncoder.offset(),
-                            login.buffer(),
-                            Messages.HEADER_BYTES,
-                            LoginInputEncoder.BLOCK_LENGTH);
-            long entry = queue.commit(loginEncoder, InputQueue.AWAITING_LOGIN, 0, parts.getTimeNs());
+            MessageEncoderFlyweight input = client.subAccountId == 0
+                    ? queue.begin(loginEncoder)
+                    : queue.begin(new SubAccountLoginInputEncoder()).subAccountId(client.subAccountId);
+            input.buffer()
+                    .putBytes(input.offset(), login.buffer(), Messages.HEADER_BYTES, LoginInputEncoder.BLOCK_LENGTH);
+            long entry = queue.commit(input, InputQueue.AWAITING_LOGIN, 0, parts.getTimeNs());
             loginsById.put(loginId, new PendingLogin(client, entry, kind));
         }
     }
@@ -205,6 +206,7 @@ final class SessionService {
                     ApiKey.derive(secret, login.keyId()).computeLoginProof(challenge, login.buffer(), messageOffset);
             if (MessageDigest.isEqual(proof, expected)) {
                 client.isSecretRetired = () -> !isExtension && !secrets.isAccepted(secret);
+                client.masterSecret = () -> secret;
                 return true;
             }
         }
@@ -257,6 +259,9 @@ final class SessionService {
         client.connectionId = login.connectionId();
         if (client.state == ClientConnection.State.CLOSED) {
             logDisconnect(client, /* isCleanLogout= */ false);
+        } else if (client.subAccountId != 0 && client.subAccountId != login.accountId()) {
+            logDisconnect(client, /* isCleanLogout= */ true);
+            rejectLogin(client, LoginStatus.UNKNOWN_SUB_ACCOUNT, 0);
         } else {
             acceptLogin(client, login);
         }

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
@@ -16,6 +17,8 @@ import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.OwnerCommands;
 import com.lucerna.exchange.reference.driver.ProductionExecutor;
 import com.lucerna.exchange.reference.driver.QuoteMessages;
 import com.lucerna.exchange.reference.driver.TestGenesis;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Accounts that trade only with each other, in two markets with random accepted parameters, in search of a profit. */
@@ -35,6 +39,7 @@ final class Collusion implements AutoCloseable {
     private static final int DEPOSITOR_ID = 2;
     private static final long DEPOSIT = 1_000_000_000;
     private static final int FUND_KEY_ID = 1_000_000;
+    private static final int MANAGER_KEY_ID = 5_000;
     private static final List<Integer> MARKET_IDS = List.of(1, 2);
 
     private final boolean actsDuringGrace;
@@ -106,6 +111,43 @@ final class Collusion implements AutoCloseable {
             moveIndex(marketId, draws.pickOne(0.5, 0.9, 0.99, 0.999, 1.001, 1.01, 1.1, 2.0));
         }
         driver.takeOutputs();
+    }
+
+    /** Adds two sub-accounts of the first colluder. It must precede {@link #enableAudits}, so that their keys have their ids. */
+    void createSubAccounts() {
+        driver.administerExchange(
+                Commands.encodeIssueKey(MANAGER_KEY_ID, colluderIds.getFirst(), OwnerCommands.OWNER_SCOPES));
+        driver.logInKey(MANAGER_KEY_ID, false);
+        for (int id = MANAGER_KEY_ID + 1; id <= MANAGER_KEY_ID + 2; id++) {
+            driver.sendCommand(MANAGER_KEY_ID, OwnerCommands.encodeCreateSubAccount("a" + id, id));
+            driver.administerExchange(Commands.encodeIssueKey(id, id, ExchangeDriver.TRADER_SCOPES));
+            driver.logInKey(id, false);
+            colluderIds.add(id);
+        }
+    }
+
+    /** Transfers all that the engine allows, whatever it reports as withdrawable, and returns whether that was anything. */
+    boolean transferMost() {
+        List<Integer> accountIds = List.of(colluderIds.getFirst(), MANAGER_KEY_ID + 1, MANAGER_KEY_ID + 2);
+        int sourceId = draws.pickElement(accountIds);
+        int targetId = draws.pickElement(accountIds);
+        List<EncodedMessage> transfers = LongStream.iterate(1L << 42, amount -> amount > 0, amount -> amount / 2)
+                .mapToObj(amount -> OwnerCommands.encodeTransfer(sourceId, targetId, amount, ""))
+                .toList();
+        return Output.selectMessages(
+                        driver.executeInputs(driver.encodeNextRequests(MANAGER_KEY_ID, transfers)), ResultDecoder.class)
+                .stream()
+                .anyMatch(result -> result.code() == ResultCode.OK);
+    }
+
+    /** Gives a colluder a tier with random rates, if the engine accepts them. */
+    void changeFeeTier() {
+        int feeTier = draws.drawInt(1, 3);
+        int takerFeePpm = drawInRange(0, 10_000);
+        driver.tryAdminister(
+                OwnerCommands.encodeSetFeeTier(
+                        feeTier, draws.pickOne(-takerFeePpm, -drawInRange(0, 10_000)), takerFeePpm),
+                OwnerCommands.encodeAssignFeeTier(draws.pickElement(colluderIds), feeTier));
     }
 
     /** Replaces a market's parameters, and lets the colluders trade before the next report of the same index. */

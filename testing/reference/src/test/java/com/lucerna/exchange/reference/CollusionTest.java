@@ -72,6 +72,53 @@ final class CollusionTest {
                 .isEmpty();
     }
 
+    @Test
+    void colludersGainNothingFromTransfersAndFeeTiers() {
+        assertThat(streamSeeds()
+                        .filter(seed -> findsProfit(
+                                seed,
+                                RulesVersion.CURRENT,
+                                /* actsDuringGrace= */ seed % 2 == 0,
+                                (collusion, index) -> {
+                                    if (index == 0) {
+                                        collusion.createSubAccounts();
+                                    }
+                                    collusion.changeFeeTier();
+                                    collusion.transferMost();
+                                    collusion.takeAction(/* movesIndex= */ false);
+                                })))
+                .isEmpty();
+    }
+
+    @Test
+    void transfersEscapeNoHaircut() {
+        assertThat(streamSeeds().map(CollusionTest::transferThroughGaps).sum())
+                .as("actions that transferred cash")
+                .isGreaterThan(SEED_COUNT);
+    }
+
+    private static long transferThroughGaps(long seed) {
+        long transferCount = 0;
+        try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ seed % 2 == 0)) {
+            collusion.createSubAccounts();
+            collusion.enableAudits();
+            for (int index = 0; index < ACTION_COUNT; index++) {
+                collusion.takeAction(/* movesIndex= */ true);
+                transferCount += collusion.transferMost() ? 1 : 0;
+                collusion.checkClaims();
+                if (index % 4 == 0) {
+                    collusion.changeFeeTier();
+                    collusion.withdrawAll();
+                    collusion.checkDeficits();
+                }
+            }
+            collusion.settleAndWithdraw();
+            return transferCount;
+        } catch (AssertionError failure) {
+            throw new AssertionError("seed=" + seed, failure);
+        }
+    }
+
     /** Guards the two searches with administration commands. */
     @Test
     void searchesFindTheFaultsOfRulesVersion3() {

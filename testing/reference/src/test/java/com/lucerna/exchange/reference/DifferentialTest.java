@@ -39,7 +39,11 @@ final class DifferentialTest {
     void productionMatchesReferenceAndRestoredTwin(int rulesVersion) {
         List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .flatMap(seed -> LongStream.of(
-                        seed, seed + RandomHistory.EXTENDED_SEED_OFFSET, seed + RandomHistory.MAKER_SEED_OFFSET))
+                        seed,
+                        seed + RandomHistory.EXTENDED_SEED_OFFSET,
+                        seed + RandomHistory.MAKER_SEED_OFFSET,
+                        seed + RandomHistory.OWNER_SEED_OFFSET))
+                .filter(seed -> seed < RandomHistory.OWNER_SEED_OFFSET || rulesVersion >= RulesVersion.V5)
                 .filter(seed ->
                         seed < RandomHistory.MAKER_SEED_OFFSET || rulesVersion >= RulesVersion.V5 || seed % 20 == 0)
                 .parallel()
@@ -60,7 +64,10 @@ final class DifferentialTest {
         Set<Object> coverage = ConcurrentHashMap.newKeySet();
         LongStream.concat(
                         LongStream.rangeClosed(1, 60),
-                        LongStream.rangeClosed(1, 5).map(seed -> seed + RandomHistory.MAKER_SEED_OFFSET))
+                        LongStream.concat(
+                                LongStream.rangeClosed(1, 5).map(seed -> seed + RandomHistory.MAKER_SEED_OFFSET),
+                                LongStream.rangeClosed(1, rulesVersion < RulesVersion.V5 ? 0 : 8)
+                                        .map(seed -> seed + RandomHistory.OWNER_SEED_OFFSET)))
                 .parallel()
                 .forEach(seed -> {
                     var reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
@@ -87,6 +94,12 @@ final class DifferentialTest {
                         ? List.of(
                                 ResultCode.POSITION_LIMIT_EXCEEDED,
                                 ResultCode.QUOTES_FROZEN,
+                                ResultCode.TRADING_BLOCKED,
+                                ResultCode.REDUCE_ONLY_REQUIRED,
+                                ResultCode.ORDER_NOTIONAL_LIMIT,
+                                ResultCode.POSITION_NOTIONAL_LIMIT,
+                                OrderReason.RISK_CONTROL,
+                                BalanceReason.TRANSFER,
                                 OrderReason.QUOTE_PROTECTION,
                                 OrderReason.LIMIT_EXCEEDED)
                         : List.of(OrderReason.TRIGGER_REJECTED));

@@ -22,6 +22,7 @@ final class HaircutAuditor implements BatchExecutor {
 
     private final BatchExecutor executor;
     private final Map<Integer, Long> lowestProfits = new TreeMap<>();
+    private final Map<Integer, Long> transferredTotals = new TreeMap<>();
 
     HaircutAuditor(BatchExecutor executor) {
         this.executor = executor;
@@ -36,6 +37,12 @@ final class HaircutAuditor implements BatchExecutor {
         byte[] records = executor.executeBatch(position, timeMs, inputs);
         if (lowestProfits.isEmpty()) {
             return records;
+        }
+        for (Output output : Output.splitRecords(records)) {
+            if (output.message().createDecoder() instanceof BalanceEventDecoder event
+                    && event.reason() == BalanceReason.TRANSFER) {
+                transferredTotals.merge(output.key(), event.amount(), Long::sum);
+            }
         }
         for (Output output : Output.splitRecords(records)) {
             Long lowestProfit = lowestProfits.get(output.key());
@@ -53,7 +60,10 @@ final class HaircutAuditor implements BatchExecutor {
 
     private long computeProfit(int accountId) {
         AccountReplyDecoder account = answerQuery(accountId, Queries.ACCOUNT).decodeAs(AccountReplyDecoder.class);
-        return account.equity() + account.withdrawnTotal() - account.depositedTotal();
+        return account.equity()
+                + account.withdrawnTotal()
+                - account.depositedTotal()
+                - transferredTotals.getOrDefault(accountId, 0L);
     }
 
     @Override

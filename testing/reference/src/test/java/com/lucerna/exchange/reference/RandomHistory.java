@@ -21,17 +21,20 @@ import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputEncoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.OwnerCommands;
 import com.lucerna.exchange.reference.driver.Queries;
 import com.lucerna.exchange.reference.driver.QuoteMessages;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,8 @@ final class RandomHistory {
      * those inputs, which would change their histories.
      */
     static final long EXTENDED_SEED_OFFSET = 1_000_000_000;
+    /** Seeds from this value on also draw the commands of owners and fee tiers, and need rules version 5. */
+    static final long OWNER_SEED_OFFSET = 9_000_000_000L;
 
     /** Seeds from this value on also draw the commands of market makers. */
     static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
@@ -87,6 +92,8 @@ final class RandomHistory {
     private final double versionChangeProbability;
     private final boolean isCalm;
     private final boolean hasExtendedInputs;
+    private final int ownerCount;
+    private final OwnerCommandGenerator ownerGenerator;
     private final boolean hasMakers;
     private List<EncodedMessage> clockInputs = List.of();
     private int rulesVersion;
@@ -105,6 +112,8 @@ final class RandomHistory {
         this.generator = new CommandGenerator(draws, isCalm);
         this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
         this.executor = executor;
+        this.ownerCount = seed >= OWNER_SEED_OFFSET ? 2 : 0;
+        this.ownerGenerator = new OwnerCommandGenerator(draws, generator, executor);
         this.coverage = coverage;
         this.hasMakers = seed >= MAKER_SEED_OFFSET;
         this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
@@ -127,7 +136,7 @@ final class RandomHistory {
                     : draws.pickOne(-300, 750, 1000, 1500, 10_000, 60_000);
             List<EncodedMessage> inputs = new ArrayList<>(drawClockInputs());
             for (int count = draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
-                EncodedMessage input = drawInput();
+                EncodedMessage input = ownerCount > 0 && draws.drawChance(0.2) ? drawOwnerInput() : drawInput();
                 sentInputs.add(input);
                 inputs.add(draws.corruptMessage(input));
             }
@@ -181,7 +190,10 @@ final class RandomHistory {
             var client = new Client(clients.size() + 1, accountId, draws.pickOne(0, Limits.FIRST_WEB_SLOT, 65_535));
             clients.add(client);
             commands.add(Commands.encodeSetAccount(accountId, draws.pickOne(0, 0, 0, 0, 6), draws.drawInt(0, 9)));
-            commands.add(Commands.encodeIssueKey(client.keyId, accountId, ExchangeDriver.TRADER_SCOPES));
+            commands.add(Commands.encodeIssueKey(
+                    client.keyId,
+                    accountId,
+                    clients.size() - 1 <= ownerCount ? OwnerCommands.OWNER_SCOPES : ExchangeDriver.TRADER_SCOPES));
             inputs.add(Inputs.encodeDeposit(
                     ++depositNumber,
                     accountId,
@@ -254,6 +266,35 @@ final class RandomHistory {
 
     private Stream<Client> findClients(int sessionId, int connectionId) {
         return clients.stream().filter(client -> client.sessionId == sessionId && client.connectionId == connectionId);
+    }
+
+    private EncodedMessage drawOwnerInput() {
+        Client owner = clients.get(draws.drawInt(1, ownerCount));
+        ownerGenerator.readCreatedKeys(owner.accountId).forEach((keyId, accountId) -> {
+            if (traders.stream().noneMatch(trader -> trader.keyId == keyId)) {
+                clients.add(new Client(keyId, accountId, draws.pickOne(0, Limits.FIRST_WEB_SLOT)));
+                traders.add(clients.getLast());
+            }
+        });
+        int choice = draws.drawInt(0, 19);
+        Client sender = choice < 3 ? administrator : choice == 3 ? draws.pickElement(clients) : owner;
+        if (!sender.isConnected || choice == 4) {
+            sender.loginId = ++lastLoginId;
+            return EncodedMessage.encodeMessage(
+                    new SubAccountLoginInputEncoder(),
+                    input -> input.keyId(sender.keyId)
+                            .slot(sender.slot)
+                            .connectionNumber(sender.connectionNumber + 1)
+                            .loginId(sender.loginId)
+                            .subAccountId(drawAccountId()));
+        }
+        EncodedMessage command = choice < 3
+                ? Commands.encodeAdminister(
+                        ++adminSequence,
+                        EncodedMessage.joinList(List.of(draws.corruptMessage(
+                                ownerGenerator.drawFeeCommand(draws.pickOne(owner.accountId, drawAccountId()))))))
+                : ownerGenerator.drawCommand(owner.accountId, owner.keyId, drawAccountId());
+        return encodeRequests(sender, Collections.nCopies(draws.pickOne(1, 1, 1, 2), command));
     }
 
     private EncodedMessage drawInput() {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.cli.trading;
 
 import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeStatistics;
@@ -15,6 +16,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
@@ -43,6 +45,9 @@ import picocli.CommandLine.Parameters;
             SettleMarketCommand.class,
             InsuranceCommands.Show.class,
             InsuranceCommands.SetCap.class,
+            FeeTierCommands.SetTier.class,
+            FeeTierCommands.AssignTier.class,
+            FeeTierCommands.ListVolumes.class,
             AdminCommand.SetWithdrawals.class,
             AdminCommand.SetEpochLength.class,
             AdminCommand.SetDisconnectGrace.class
@@ -54,8 +59,14 @@ public final class AdminCommand implements Subcommand {
                 names = "--scopes",
                 split = ",",
                 paramLabel = "SCOPE",
-                description = "Of read, trade, withdraw, oracle and admin. Default: read,trade.")
+                description = "Of read, trade, withdraw, risk, manage, oracle and admin. Default: read,trade.")
         private List<Scope> scopes = List.of();
+
+        /** An owner can take the next account id or key id without changing the administration sequence. */
+        @Override
+        final boolean needsNewPlan(CommandResult result) {
+            return result.code() == ResultCode.ALREADY_EXISTS;
+        }
 
         final ExchangeHistory loadHistory() {
             return ExchangeHistory.loadHistory(deploymentOption.loadDeployment());
@@ -70,7 +81,7 @@ public final class AdminCommand implements Subcommand {
         }
     }
 
-    private static String formatKey(ApiKey key) {
+    static String formatKey(ApiKey key) {
         return "key=" + key.keyId() + " web_key=" + key.computeWebKey() + " secret=" + key.secret();
     }
 

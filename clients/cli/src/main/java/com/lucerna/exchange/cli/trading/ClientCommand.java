@@ -41,7 +41,8 @@ abstract class ClientCommand implements Callable<Integer> {
         boolean hasLoggedIn = false;
         try (var lock = SlotLock.acquireSlot(getKeyId());
                 var client = ExchangeClient.connect(
-                        options.withSlot(lock.slot()), deployment.getAuthorityCertificateFile())) {
+                        options.withSlot(lock.slot()).withSubAccount(getSubAccountId()),
+                        deployment.getAuthorityCertificateFile())) {
             hasLoggedIn = true;
             return runCommand(client.enableResubmission());
         } catch (ExchangeException.Refused refusal) {
@@ -57,6 +58,10 @@ abstract class ClientCommand implements Callable<Integer> {
             }
             throw new UserInputException(String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    int getSubAccountId() {
+        return 0;
     }
 
     ApiKey loadApiKey(Deployment deployment) {

@@ -10,6 +10,8 @@ import java.util.Locale;
 
 /** A command that signs administration commands with the administrator's key. */
 abstract class SignedCommand extends ClientCommand {
+    private static final int MAX_PLAN_COUNT = 20;
+
     private AdminCommands plannedCommands = new AdminCommands();
     private String successMessage = "";
 
@@ -25,6 +27,9 @@ abstract class SignedCommand extends ClientCommand {
     final int runCommand(ExchangeClient client) {
         AdminSigner signer = DeploymentClients.createAdminSigner(deploymentOption.loadDeployment());
         CommandResult result = client.administer(() -> planCommands(client), signer);
+        for (int planCount = 1; planCount < MAX_PLAN_COUNT && needsNewPlan(result); planCount++) {
+            result = client.administer(() -> planCommands(client), signer);
+        }
         return reportResult(result, successMessage);
     }
 
@@ -35,6 +40,10 @@ abstract class SignedCommand extends ClientCommand {
                 .map(name -> "; " + name.replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT)
                         + " has a value that the trading rules do not allow")
                 .orElseGet(() -> super.explainRejection(result));
+    }
+
+    boolean needsNewPlan(CommandResult result) {
+        return false;
     }
 
     private AdminCommands planCommands(ExchangeClient client) {

@@ -18,6 +18,14 @@ abstract class TraderCommand extends ClientCommand {
                             + ", or derives from the administrator's files in the deployment directory.")
     private int keyId;
 
+    @Option(names = "--sub-account", paramLabel = "ID", description = "Read this sub-account with its owner's key.")
+    private int subAccountId;
+
+    @Override
+    final int getSubAccountId() {
+        return subAccountId;
+    }
+
     @Override
     final int getKeyId() {
         return keyId;

@@ -12,6 +12,8 @@ public interface ConnectionOptions {
 
     int slot();
 
+    int subAccountId();
+
     boolean cancelOnDisconnect();
 
     int responseTimeoutMs();

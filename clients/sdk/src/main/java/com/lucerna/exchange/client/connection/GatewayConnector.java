@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.SelectSubAccountEncoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
@@ -464,6 +465,11 @@ public final class GatewayConnector implements LinkListener {
                 ? connectionNumber + 1
                 : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(context.epochClock.time()));
         sendAbsence(link, hello);
+        if (options.subAccountId() != 0) {
+            context.codecs.sendMessage(
+                    link,
+                    context.codecs.writer.begin(new SelectSubAccountEncoder()).subAccountId(options.subAccountId()));
+        }
         byte[] challenge = new byte[HelloDecoder.challengeLength()];
         hello.getChallenge(challenge, 0, challenge.length);
         LoginEncoder login = context.codecs

@@ -2,6 +2,8 @@ package com.lucerna.exchange.client.history;
 
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.OwnerState;
+import com.lucerna.exchange.client.Queries;
 import com.lucerna.exchange.config.ConfigChecks;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,12 @@ public final class HistoryClient {
 
     public <T> HistoryPage<T> readPage(HistoryQuery<T> query) {
         return client.read(query::readPage);
+    }
+
+    /** Returns the owner of an account that a row names. Needs the admin scope and rules version 5. */
+    public int readOwnerId(int accountId) {
+        return client.read(session -> session.read(Queries.encodeOwnerQuery(accountId), OwnerState::decode))
+                .ownerId();
     }
 
     /** Returns the pages of {@code query}, each of which is read when the stream reaches it. */

@@ -4,15 +4,18 @@ import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.FeeTierRecord;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.engine.state.RiskControlRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.StopSideRecord;
 import java.util.List;
@@ -34,6 +37,9 @@ enum Section {
     ORDER_CONDITION(10, OrderExtensionRecord.LAYOUT, OrderExtensionRecord.CODEC),
     IDEMPOTENCY(12, IdempotencyRecord.LAYOUT, IdempotencyRecord.CODEC),
     ACCOUNT_EXTENSION(13, AccountExtensionRecord.LAYOUT, AccountExtensionRecord.CODEC),
+    FEE_TIER(20, FeeTierRecord.LAYOUT, FeeTierRecord.CODEC),
+    MEMBER(21, MemberRecord.LAYOUT, MemberRecord.CODEC),
+    RISK_CONTROL(22, RiskControlRecord.LAYOUT, RiskControlRecord.CODEC),
     /** One chunk without records, which shows that none is missing at the end. */
     END(11, new Layout("end", 32), new RecordCodec(List.of()));
 

@@ -9,14 +9,17 @@ import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.FeeTierRecord;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.QuoteGroups;
+import com.lucerna.exchange.engine.state.RiskControlRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.StopSideRecord;
 import java.util.List;
@@ -39,6 +42,9 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable accountExtensions;
     private final FrozenTable positions;
     private final FrozenTable keys;
+    private final FrozenTable feeTiers;
+    private final FrozenTable members;
+    private final FrozenTable riskControls;
     private final FrozenTable sessions;
     private final FrozenTable results;
     private final FrozenTable quoteGroups;
@@ -73,6 +79,9 @@ public final class StateEncoder implements FrozenState {
         accountExtensions = state.accounts.extensions.freezeTable(viewPosition);
         positions = state.accounts.positions.freezeTable(viewPosition);
         keys = state.sessions.keys.freezeTable(viewPosition);
+        feeTiers = state.feeTiers.table.freezeTable(viewPosition);
+        members = state.owners.members.freezeTable(viewPosition);
+        riskControls = state.owners.controls.freezeTable(viewPosition);
         sessions = state.sessions.table.freezeTable(viewPosition);
         results = state.sessions.results.blocks.freezeTable(viewPosition);
         quoteGroups = state.quoteGroups.table.freezeTable(viewPosition);
@@ -215,6 +224,20 @@ public final class StateEncoder implements FrozenState {
                         record -> selectKey(
                                 AccountExtensionRecord.hasEncodedState(record),
                                 AccountExtensionRecord.ACCOUNT_ID.get(record)));
+            case FEE_TIER ->
+                new SortedRecordSource(
+                        feeTiers,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        tier -> selectKey(FeeTierRecord.FEE_TIER.get(tier) != 0, FeeTierRecord.FEE_TIER.get(tier)));
+            case MEMBER -> new SortedRecordSource(members, scratch, ID_PREFIX_BYTES, MemberRecord.ACCOUNT_ID::get);
+            case RISK_CONTROL ->
+                new SortedRecordSource(
+                        riskControls,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        control -> selectKey(
+                                RiskControlRecord.TARGET_ID.get(control) != 0, RiskControlRecord.getSortKey(control)));
             case END -> _ -> false;
         };
     }

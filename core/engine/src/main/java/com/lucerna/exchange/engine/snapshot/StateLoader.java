@@ -101,6 +101,9 @@ public final class StateLoader implements AutoCloseable {
             case CLOSED_ORDER -> orderLoader.loadClosedOrder();
             case ORDER_CONDITION -> orderLoader.loadExtension(buffer.decodeRecord());
             case IDEMPOTENCY -> loadIdempotencyEntry();
+            case FEE_TIER -> OwnerLoader.loadFeeTier(state, buffer);
+            case MEMBER -> OwnerLoader.loadMember(state, buffer);
+            case RISK_CONTROL -> OwnerLoader.loadControl(state, buffer);
             case ACCOUNT_EXTENSION -> loadAccountExtension(buffer.decodeRecord());
             case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
         }
@@ -177,7 +180,11 @@ public final class StateLoader implements AutoCloseable {
         int accountId = KeyRecord.ACCOUNT_ID.get(source);
         buffer.checkField(Sessions.isValidKeyId(keyId) && keyId > state.sessions.getMaxKeyId(), "keyId", keyId);
         buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
+        int creatorKeyId = KeyRecord.CREATOR_KEY_ID.get(source);
+        buffer.checkField(
+                creatorKeyId == 0 || state.sessions.findKey(creatorKeyId) != NO_RECORD, "creatorKeyId", creatorKeyId);
         KeyRecord.CODEC.copyFields(source, state.sessions.createKey(keyId, accountId, KeyRecord.SCOPES.get(source)));
+        state.owners.indexKey(source);
     }
 
     private void loadSession(long source) {

@@ -10,6 +10,8 @@ public final class AccountExtensionRecord {
     public static final Layout LAYOUT = new Layout("account extension", 64);
 
     public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+    /** Derived: the index of the {@link MemberRecord}, if there is one. */
+    static final Field.Int32 MEMBER = LAYOUT.addInt32("member");
     /** The gain hold for which {@link #GAIN_OFFSET} is valid. */
     public static final Field.Int64 HOLD_NUMBER = LAYOUT.addInt64("holdNumber");
     /** What the account's fills and payments add to the drift of its present positions. */

@@ -38,6 +38,8 @@ public final class ExchangeState {
     public final PositionSweeper positionSweeper;
 
     public final Sessions sessions = new Sessions(store);
+    public final Owners owners = new Owners(store, accounts, sessions);
+    public final FeeTiers feeTiers = new FeeTiers(store, owners);
     public final QuoteGroups quoteGroups = new QuoteGroups(store);
     public final OwnedOrders ownedOrders = new OwnedOrders(store, knownOrders, sessions, quoteGroups);
     public final StopSides stopSides = new StopSides(store, knownOrders);
@@ -83,6 +85,10 @@ public final class ExchangeState {
 
     /** Returns the earliest rules version that can hold the state without a loss. */
     public int getMinRulesVersion() {
+        // Every sub-account, created key and risk control comes from a key with one of these scopes.
+        if (sessions.hasOwnerScopes || feeTiers.table.getRecordCount() > 0) {
+            return RulesVersion.V5;
+        }
         IdLimits limits = IdLimits.BEFORE_V5;
         boolean isWithinLimits = markets.getMaxMarketId() <= limits.maxMarketId()
                 && Math.max(accounts.getMaxAccountId(), sessions.getMaxKeyId()) <= limits.maxId()
@@ -118,6 +124,7 @@ public final class ExchangeState {
             }
             if (rulesVersion < RulesVersion.V5) {
                 idempotency.moveRejections(knownOrders);
+                knownOrders.clearKeyIds();
                 sessions.clearInvalidations();
             }
             if (rulesVersion < RulesVersion.V4) {
@@ -195,6 +202,16 @@ public final class ExchangeState {
                 && rules.limitsPositionRecords();
     }
 
+    /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
+    public int findNextAccountId() {
+        int accountId =
+                Math.min(accounts.getMaxAccountId() + 1, rules.getIdLimits().maxId());
+        while (accounts.hasAccount(accountId)) {
+            accountId--;
+        }
+        return accountId;
+    }
+
     /** Requests a scan of all accounts that are not idle. */
     public void requestRiskScan() {
         requestRiskScan(ScanLevels.ALL_ACTIVE);
@@ -224,6 +241,7 @@ public final class ExchangeState {
                 + ownedOrders.getLiveBytes()
                 + stopSides.getLiveBytes()
                 + idempotency.getLiveBytes()
+                + owners.getLiveBytes()
                 + markets.getLiveBytes()
                 + sessions.getLiveBytes();
     }

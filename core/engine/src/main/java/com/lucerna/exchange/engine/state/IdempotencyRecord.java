@@ -11,7 +11,7 @@ public final class IdempotencyRecord {
     public static final Layout LAYOUT = new Layout("idempotency entry", 128);
 
     public static final Field.Int64 REQUEST_HASH = LAYOUT.addInt64("requestHash");
-    /** The order that the request placed, or 0 if it was rejected with {@link #CODE}. */
+    /** The order that the request placed, or 0 if it was rejected with {@link #CODE}. A transfer has a negative hash of its client id. */
     public static final Field.Int64 ORDER_ID = LAYOUT.addInt64("orderId");
     /** In {@link RuleClocks#getServiceMs service time}. */
     public static final Field.Int64 EXPIRE_TIME_MS = LAYOUT.addInt64("expireTimeMs");
@@ -26,6 +26,8 @@ public final class IdempotencyRecord {
     static final Field.Uint16 MARKET_ID = LAYOUT.addUint16("marketId");
     static final Field.Bytes CLIENT_ORDER_ID = LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
     static final Field.Int64 TERMS_HASH = LAYOUT.addInt64("termsHash");
+    /** Only a transfer has it. */
+    public static final Field.Int64 TRANSFER_NUMBER = new Field.Int64("transferNumber", TERMS_HASH.offset());
 
     public static final RecordCodec CODEC = new RecordCodec(
             List.of(ACCOUNT_ID, REQUEST_HASH, ORDER_ID, CODE, EXPIRE_TIME_MS, MARKET_ID, CLIENT_ORDER_ID, TERMS_HASH));

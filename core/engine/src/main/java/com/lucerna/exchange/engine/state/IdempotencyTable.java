@@ -94,6 +94,16 @@ public final class IdempotencyTable {
                 || UnsafeApi.getInt(getRejectionCountAddress(accountId)) < EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT;
     }
 
+    /** Returns the entry of the account's transfer whose client id has {@code idHash}, or no record. */
+    public long findTransfer(int accountId, long idHash) {
+        return findEntry(accountId, 0, idHash | Long.MIN_VALUE);
+    }
+
+    public void addTransfer(int accountId, long idHash, long requestHash, long transferNumber) {
+        IdempotencyRecord.TRANSFER_NUMBER.set(
+                addEntry(accountId, requestHash, idHash | Long.MIN_VALUE, ResultCode.OK), transferNumber);
+    }
+
     public void addOrder(int accountId, long requestHash, long orderId) {
         addEntry(accountId, requestHash, orderId, ResultCode.OK);
     }

@@ -33,9 +33,20 @@ public final class KeyRecord {
     /** The steady time at which that generation expires, or 0 if it has not been issued. */
     public static final Field.Int64 LISTEN_KEY_EXPIRY_MS = LAYOUT.addInt64("listenKeyExpiryMs");
 
-    public static final RecordCodec CODEC = new RecordCodec(
-                    List.of(KEY_ID, ACCOUNT_ID, SCOPES, IS_REVOKED, LISTEN_KEY_GENERATION, LISTEN_KEY_EXPIRY_MS))
-            .introduceFields(RulesVersion.V5, LISTEN_KEY_GENERATION, LISTEN_KEY_EXPIRY_MS);
+    /** The owner's key that created this one, or 0 if the administrator issued it. */
+    public static final Field.Int32 CREATOR_KEY_ID = LAYOUT.addInt32("creatorKeyId");
+    /** Derived: the index of the {@link RiskControlRecord}, if there is one. */
+    static final Field.Int32 CONTROL = LAYOUT.addInt32("control");
+
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+                    KEY_ID,
+                    ACCOUNT_ID,
+                    SCOPES,
+                    IS_REVOKED,
+                    LISTEN_KEY_GENERATION,
+                    LISTEN_KEY_EXPIRY_MS,
+                    CREATOR_KEY_ID))
+            .introduceFields(RulesVersion.V5, LISTEN_KEY_GENERATION, LISTEN_KEY_EXPIRY_MS, CREATOR_KEY_ID);
 
     // The bits of the wire type Scopes.
     public static final int READ_SCOPE = 1;
@@ -43,6 +54,8 @@ public final class KeyRecord {
     public static final int WITHDRAW_SCOPE = 1 << 2;
     public static final int ORACLE_SCOPE = 1 << 3;
     public static final int ADMIN_SCOPE = 1 << 4;
+    public static final int RISK_SCOPE = 1 << 5;
+    public static final int MANAGE_SCOPE = 1 << 6;
 
     private KeyRecord() {}
 }

@@ -379,4 +379,13 @@ public final class KnownOrders {
                 OrderRecord.ACCOUNT_ID.get(order),
                 OrderRecord.CLIENT_ORDER_ID.getAddress(order));
     }
+
+    /** For a return to rules version 4, which has no risk controls. */
+    void clearKeyIds() {
+        for (int index = 1; index < extensions.getIndexLimit(); index++) {
+            long extension = extensions.getRecord(index);
+            extensions.prepareWrite(extension);
+            OrderExtensionRecord.KEY_ID.set(extension, 0);
+        }
+    }
 }

@@ -44,6 +44,9 @@ public final class OrderExtensionRecord {
     /** Derived: the index of the {@link StopSideRecord} of an open order with a trigger. */
     static final Field.Int32 STOP_SIDE = LAYOUT.addInt32("stopSide");
 
+    /** The key that placed an order with a trigger. */
+    public static final Field.Int32 KEY_ID = LAYOUT.addInt32("keyId");
+
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ORDER_ID,
                     EXPIRE_TIME_MS,
@@ -54,8 +57,9 @@ public final class OrderExtensionRecord {
                     DEFERRAL_DEADLINE_MS,
                     SESSION_ID,
                     GROUP_KEY,
-                    GROUP_GENERATION))
-            .introduceFields(RulesVersion.V5, SESSION_ID, GROUP_KEY, GROUP_GENERATION)
+                    GROUP_GENERATION,
+                    KEY_ID))
+            .introduceFields(RulesVersion.V5, KEY_ID, SESSION_ID, GROUP_KEY, GROUP_GENERATION)
             .introduceFields(RulesVersion.V4, DEFERRAL_DEADLINE_MS)
             .introduceFields(RulesVersion.V3, REQUESTED_LOTS, UPDATE_TIME_MS);
 

@@ -20,6 +20,9 @@ public final class Sessions {
 
     private final long sessionsAddress;
     private int keyCount;
+    /** Whether a key has ever had the risk or manage scope. */
+    boolean hasOwnerScopes;
+
     private int scopedSessionCount;
 
     Sessions(Store store) {
@@ -50,6 +53,7 @@ public final class Sessions {
         KeyRecord.SCOPES.set(key, scopes);
         keyIds.addId(keyId);
         keyCount++;
+        hasOwnerScopes |= (scopes & (KeyRecord.RISK_SCOPE | KeyRecord.MANAGE_SCOPE)) != 0;
         return key;
     }
 

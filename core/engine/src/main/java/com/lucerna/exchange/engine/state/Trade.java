@@ -23,11 +23,7 @@ public final class Trade {
     }
 
     public long computeMakerFee() {
-        return computeFee(MarketRecord.MAKER_FEE_PPM.get(market.record));
-    }
-
-    public long computeTakerFee() {
-        return computeFee(MarketRecord.TAKER_FEE_PPM.get(market.record));
+        return makerFee;
     }
 
     /** Returns the change of the equity of the party on {@code side}, before its fee. */

@@ -1,17 +1,14 @@
 package com.lucerna.exchange.engine.trading;
 
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkRange;
 
 import com.lucerna.exchange.engine.Genesis;
-import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
-import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.trading.account.InsuranceFund;
 import com.lucerna.exchange.engine.trading.market.Funding;
@@ -29,6 +26,7 @@ import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
@@ -36,6 +34,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
@@ -57,35 +56,28 @@ final class Administration {
     private final EventWriter events;
     private final InputBuffer input;
     private final SignatureVerifier verifier;
-    private final Connections connections;
-    private final PriceOracle oracle;
+    private final ApiKeys keys;
     private final Funding funding;
     private final MarketListing listing;
     private final MarketModes modes;
-    private KeyListener keyListener = (_, _) -> {};
 
     Administration(
             ExchangeState state,
             EventWriter events,
             InputBuffer input,
             SignatureVerifier verifier,
-            Connections connections,
+            ApiKeys keys,
             PriceOracle oracle,
             Funding funding,
             MarketModes modes) {
         this.state = state;
         this.events = events;
         this.verifier = verifier;
-        this.connections = connections;
-        this.oracle = oracle;
+        this.keys = keys;
         this.funding = funding;
         this.modes = modes;
         this.input = input;
         listing = new MarketListing(state, funding, oracle);
-    }
-
-    void setKeyListener(KeyListener listener) {
-        keyListener = listener;
     }
 
     /** Handles the well-formed Administer at {@code message}. */
@@ -145,9 +137,10 @@ final class Administration {
             case SetAccountDecoder.TEMPLATE_ID -> setAccount(input.wrapDecoder(new SetAccountDecoder(), message));
             case SetAccountLimitsDecoder.TEMPLATE_ID ->
                 setAccountLimits(input.wrapDecoder(new SetAccountLimitsDecoder(), message));
-            case IssueKeyDecoder.TEMPLATE_ID -> issueKey(input.wrapDecoder(new IssueKeyDecoder(), message));
+            case IssueKeyDecoder.TEMPLATE_ID -> keys.issueKey(input.wrapDecoder(new IssueKeyDecoder(), message));
             case RevokeKeyDecoder.TEMPLATE_ID ->
-                revokeKey(input.wrapDecoder(new RevokeKeyDecoder(), message).keyId(), senderKeyId);
+                keys.revokeKey(
+                        input.wrapDecoder(new RevokeKeyDecoder(), message).keyId(), senderKeyId);
             case SetMarketDecoder.TEMPLATE_ID -> listing.setMarket(input.wrapDecoder(new SetMarketDecoder(), message));
             case SetMarketModeDecoder.TEMPLATE_ID ->
                 modes.setMarketMode(input.wrapDecoder(new SetMarketModeDecoder(), message));
@@ -164,6 +157,10 @@ final class Administration {
                                 .isPausedRaw());
                 yield ResultCode.OK;
             }
+            case SetFeeTierDecoder.TEMPLATE_ID ->
+                FeeTierCommands.setTier(state, input.wrapDecoder(new SetFeeTierDecoder(), message));
+            case AssignFeeTierDecoder.TEMPLATE_ID ->
+                FeeTierCommands.assignTier(state, input.wrapDecoder(new AssignFeeTierDecoder(), message));
             case SetInsuranceCapDecoder.TEMPLATE_ID ->
                 setInsuranceCap(input.wrapDecoder(new SetInsuranceCapDecoder(), message));
             case SetDisconnectGraceDecoder.TEMPLATE_ID ->
@@ -176,7 +173,10 @@ final class Administration {
     private ResultCode setAccount(SetAccountDecoder command) {
         checkField(
                 SetAccountDecoder.accountIdId(), state.getRules().getIdLimits().isValidAccountId(command.accountId()));
-        return storeLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
+        // An owner may have taken the id that the administrator chose for another trader.
+        return state.owners.isSubAccount(command.accountId())
+                ? ResultCode.ALREADY_EXISTS
+                : storeLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
     }
 
     private ResultCode setAccountLimits(SetAccountLimitsDecoder command) {
@@ -200,38 +200,6 @@ final class Administration {
         long account = state.accounts.claimAccount(accountId);
         AccountRecord.MAX_OPEN_ORDERS.set(account, maxOpenOrders);
         AccountRecord.REQUESTS_PER_SECOND.set(account, requestsPerSecond);
-        return ResultCode.OK;
-    }
-
-    private ResultCode issueKey(IssueKeyDecoder command) {
-        checkField(IssueKeyDecoder.keyIdId(), state.getRules().getIdLimits().isValidKeyId(command.keyId()));
-        checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
-        if (state.sessions.findKey(command.keyId()) != NO_RECORD) {
-            return ResultCode.ALREADY_EXISTS;
-        }
-        if (!state.accounts.hasAccount(command.accountId())) {
-            return ResultCode.UNKNOWN_ACCOUNT;
-        }
-        if (state.sessions.getKeyCount() >= state.getRules().getIdLimits().maxKeyCount()) {
-            return ResultCode.LIMIT_EXCEEDED;
-        }
-        state.sessions.createKey(
-                command.keyId(), command.accountId(), command.scopes().getRaw());
-        keyListener.onKeyChanged(command.keyId(), false);
-        return ResultCode.OK;
-    }
-
-    private ResultCode revokeKey(int keyId, int senderKeyId) {
-        long key = state.sessions.findKey(keyId);
-        if (key == NO_RECORD || KeyRecord.IS_REVOKED.get(key) != 0) {
-            return ResultCode.UNKNOWN_KEY;
-        }
-        checkField(RevokeKeyDecoder.keyIdId(), keyId != senderKeyId);
-        state.sessions.keys.prepareWrite(key);
-        KeyRecord.IS_REVOKED.set(key, 1);
-        oracle.dropSources(keyId);
-        connections.endSessionsOfKey(key);
-        keyListener.onKeyChanged(keyId, true);
         return ResultCode.OK;
     }
 

@@ -30,6 +30,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import org.agrona.DirectBuffer;
@@ -43,7 +44,7 @@ public final class BatchExecutor {
     private final Funding funding;
     private final RiskScan riskScan;
     private final Connections connections;
-    private final Administration administration;
+    private final ApiKeys keys;
     private final RequestSequencer sequencer;
     private final SteadyTimeInputDecoder steadyTime = new SteadyTimeInputDecoder();
     private final ClockInputDecoder clock = new ClockInputDecoder();
@@ -78,8 +79,9 @@ public final class BatchExecutor {
                 modes);
         connections = new Connections(state, context.events);
 
-        administration =
-                new Administration(state, context.events, context.input, verifier, connections, oracle, funding, modes);
+        keys = new ApiKeys(state, connections, oracle);
+        var administration =
+                new Administration(state, context.events, context.input, verifier, keys, oracle, funding, modes);
         CommandDispatcher dispatcher = new CommandDispatcher(
                 state,
                 context.input,
@@ -90,13 +92,15 @@ public final class BatchExecutor {
                 oracle,
                 triggers,
                 administration,
+                new OwnerCommands(state, context, keys),
+                context.entryChecks.risk,
                 connections.listenKeys,
                 context.result);
         sequencer = new RequestSequencer(state, context.input, connections, dispatcher, context.events, context.result);
     }
 
     public void setKeyListener(KeyListener listener) {
-        administration.setKeyListener(listener);
+        keys.setListener(listener);
     }
 
     /** A return to an earlier version can make deferred triggers due. */
@@ -205,8 +209,15 @@ public final class BatchExecutor {
                 shardId = context.input.wrapDecoder(source, message).shardId();
             case LoginInputDecoder.TEMPLATE_ID -> {
                 LegacyGatewayLoss.recordClientInput(state);
-                connections.logIn(context.input.wrapDecoder(login, message), shardId);
+                connections.logIn(context.input.wrapDecoder(login, message), /* subAccountId= */ 0, shardId);
             }
+            case SubAccountLoginInputDecoder.TEMPLATE_ID ->
+                connections.logIn(
+                        context.input.wrapDecoder(login, message),
+                        context.input
+                                .wrapDecoder(new SubAccountLoginInputDecoder(), message)
+                                .subAccountId(),
+                        shardId);
             case DisconnectInputDecoder.TEMPLATE_ID ->
                 connections.disconnectSession(context.input.wrapDecoder(disconnect, message));
             case TimedDisconnectInputDecoder.TEMPLATE_ID -> {

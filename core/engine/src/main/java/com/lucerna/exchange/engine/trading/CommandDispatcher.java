@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.order.MassCancels;
 import com.lucerna.exchange.engine.trading.order.OrderCommands;
 import com.lucerna.exchange.engine.trading.order.QuoteCommands;
+import com.lucerna.exchange.engine.trading.order.RiskChecks;
 import com.lucerna.exchange.engine.trading.order.Triggers;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
@@ -19,6 +20,9 @@ import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
@@ -33,6 +37,9 @@ import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
+import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import java.util.Arrays;
@@ -56,6 +63,8 @@ final class CommandDispatcher {
     private final PriceOracle oracle;
     private final Triggers triggers;
     private final Administration administration;
+    private final OwnerCommands ownerCommands;
+    private final RiskChecks risk;
     private final ListenKeys listenKeys;
     private final CommandResult result;
     private final MassQuoteDecoder massQuote = new MassQuoteDecoder();
@@ -78,6 +87,8 @@ final class CommandDispatcher {
             PriceOracle oracle,
             Triggers triggers,
             Administration administration,
+            OwnerCommands ownerCommands,
+            RiskChecks risk,
             ListenKeys listenKeys,
             CommandResult result) {
         this.state = state;
@@ -88,6 +99,8 @@ final class CommandDispatcher {
         this.oracle = oracle;
         this.triggers = triggers;
         this.administration = administration;
+        this.ownerCommands = ownerCommands;
+        this.risk = risk;
         this.listenKeys = listenKeys;
         this.result = result;
         this.input = input;
@@ -135,6 +148,7 @@ final class CommandDispatcher {
                 || (scope == KeyRecord.TRADE_SCOPE && accountId <= Limits.FEE_ACCOUNT_ID)) {
             return ResultCode.NOT_PERMITTED;
         }
+        risk.selectKey(SessionRecord.KEY_ID.get(session));
         return handlers[templateId].executeCommand(session, accountId, message);
     }
 
@@ -183,7 +197,7 @@ final class CommandDispatcher {
                 triggers.beginRetryRound();
                 yield administration.executeCommands(SessionRecord.KEY_ID.get(session), message, result);
             }
-            default -> ResultCode.MALFORMED;
+            default -> ownerCommands.executeCommand(session, message);
         };
     }
 
@@ -193,6 +207,11 @@ final class CommandDispatcher {
             case WithdrawDecoder.TEMPLATE_ID -> KeyRecord.WITHDRAW_SCOPE;
             case ReportPricesDecoder.TEMPLATE_ID -> KeyRecord.ORACLE_SCOPE;
             case AdministerDecoder.TEMPLATE_ID -> KeyRecord.ADMIN_SCOPE;
+            case SetTradingStateDecoder.TEMPLATE_ID, SetRiskLimitsDecoder.TEMPLATE_ID -> KeyRecord.RISK_SCOPE;
+            case CreateSubAccountDecoder.TEMPLATE_ID,
+                    CreateKeyDecoder.TEMPLATE_ID,
+                    DeleteKeyDecoder.TEMPLATE_ID,
+                    TransferDecoder.TEMPLATE_ID -> KeyRecord.MANAGE_SCOPE;
             default -> KeyRecord.TRADE_SCOPE;
         };
     }

@@ -57,7 +57,8 @@ final class Connections {
         return isPresent ? session : NO_RECORD;
     }
 
-    void logIn(LoginInputDecoder login, int shardId) {
+    /** {@code subAccountId} affects only the output. */
+    void logIn(LoginInputDecoder login, int subAccountId, int shardId) {
         long key = sessions.findKey(login.keyId());
         if (key == NO_RECORD || KeyRecord.IS_REVOKED.get(key) != 0) {
             beginLoginOutput(login, shardId, LoginStatus.UNKNOWN_KEY);
@@ -70,7 +71,7 @@ final class Connections {
                 && login.connectionNumber() == connectionNumber
                 && login.loginId() == SessionRecord.LOGIN_ID.get(session);
         if (isRepeat) {
-            acceptLogin(login, shardId, session);
+            acceptLogin(login, subAccountId, shardId, session);
         } else if (login.connectionNumber() <= connectionNumber) {
             beginLoginOutput(login, shardId, LoginStatus.STALE_CONNECTION).connectionNumber(connectionNumber);
         } else if (session == NO_RECORD && KeyRecord.SESSION_COUNT.get(key) >= EngineLimits.MAX_SESSIONS_PER_KEY) {
@@ -79,7 +80,11 @@ final class Connections {
                 && sessions.getSessionCount() >= state.getRules().getIdLimits().maxSessionCount()) {
             beginLoginOutput(login, shardId, LoginStatus.UNAVAILABLE);
         } else {
-            connectSession(login, shardId, session == NO_RECORD ? sessions.createSession(key, login.slot()) : session);
+            connectSession(
+                    login,
+                    subAccountId,
+                    shardId,
+                    session == NO_RECORD ? sessions.createSession(key, login.slot()) : session);
         }
     }
 
@@ -168,7 +173,7 @@ final class Connections {
         }
     }
 
-    private void connectSession(LoginInputDecoder login, int shardId, long session) {
+    private void connectSession(LoginInputDecoder login, int subAccountId, int shardId, long session) {
         if (isConnected(session)) {
             emitSessionEnded(session, SessionEndReason.SUPERSEDED);
         }
@@ -186,11 +191,12 @@ final class Connections {
         SessionRecord.LOGIN_ID.set(session, login.loginId());
         sessions.setConnected(session, shardId);
         SessionRecord.CANCEL_ON_DISCONNECT.set(session, login.cancelOnDisconnectRaw());
-        acceptLogin(login, shardId, session);
+        acceptLogin(login, subAccountId, shardId, session);
     }
 
-    private void acceptLogin(LoginInputDecoder login, int shardId, long session) {
-        int accountId = SessionRecord.ACCOUNT_ID.get(session);
+    private void acceptLogin(LoginInputDecoder login, int subAccountId, int shardId, long session) {
+        int keyAccountId = SessionRecord.ACCOUNT_ID.get(session);
+        int accountId = state.owners.ownsAccount(keyAccountId, subAccountId) ? subAccountId : keyAccountId;
         int listenKeyGeneration = listenKeys.refreshAtLogin(session);
         beginLoginOutput(login, shardId, LoginStatus.ACCEPTED)
                 .position(GlobalRecord.POSITION.get(state.global))

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import org.agrona.DirectBuffer;
 
@@ -41,6 +42,7 @@ final class InputValidator {
             int namedShardId = switch (input.getTemplateId()) {
                 case RequestsInputDecoder.TEMPLATE_ID,
                         LoginInputDecoder.TEMPLATE_ID,
+                        SubAccountLoginInputDecoder.TEMPLATE_ID,
                         AbsenceInputDecoder.TEMPLATE_ID,
                         DisconnectInputDecoder.TEMPLATE_ID,
                         TimedDisconnectInputDecoder.TEMPLATE_ID -> shardId;

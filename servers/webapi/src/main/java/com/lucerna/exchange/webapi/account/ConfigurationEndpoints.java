@@ -1,5 +1,7 @@
 package com.lucerna.exchange.webapi.account;
 
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
@@ -17,6 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
  * margin in one asset, one position for each market, and the leverage of the market's brackets.
  */
 public final class ConfigurationEndpoints {
+    private static final int FEE_TIER_RULES_VERSION = 5;
+
     private final MarketCatalog catalog;
 
     public ConfigurationEndpoints(MarketCatalog catalog) {
@@ -61,16 +65,24 @@ public final class ConfigurationEndpoints {
 
     public CompletableFuture<JsonNode> getCommissionRate(WebAccount account, Parameters parameters) {
         return readMarket(account, parameters)
-                .thenApply(market -> Json.createObject()
-                        .put("symbol", market.getSymbol())
-                        .put(
-                                "makerCommissionRate",
-                                Json.toFraction(market.getParameters().makerFeePpm())
-                                        .toPlainString())
-                        .put(
-                                "takerCommissionRate",
-                                Json.toFraction(market.getParameters().takerFeePpm())
-                                        .toPlainString()));
+                .thenCompose(market -> readRates(account, market.getParameters())
+                        .thenApply(rates -> Json.createObject()
+                                .put("symbol", market.getSymbol())
+                                .put(
+                                        "makerCommissionRate",
+                                        Json.toFraction(rates.makerFeePpm()).toPlainString())
+                                .put(
+                                        "takerCommissionRate",
+                                        Json.toFraction(rates.takerFeePpm()).toPlainString())));
+    }
+
+    private static CompletableFuture<OwnerState.FeeTier> readRates(WebAccount account, MarketParameters market) {
+        return account.session
+                .readStatistics()
+                .thenCompose(exchange -> exchange.rulesVersion() < FEE_TIER_RULES_VERSION
+                        ? CompletableFuture.completedFuture(
+                                new OwnerState.FeeTier(0, market.makerFeePpm(), market.takerFeePpm()))
+                        : account.session.readOwner().thenApply(owner -> owner.computeRates(market)));
     }
 
     private static ObjectNode formatConfiguration(Market market) {

@@ -266,6 +266,7 @@ public final class UserStream {
         String reason = switch (event.reason()) {
             case DEPOSIT -> "DEPOSIT";
             case WITHDRAWAL -> "WITHDRAW";
+            case TRANSFER -> "ASSET_TRANSFER";
             case FUNDING -> "FUNDING_FEE";
             default -> "INSURANCE_CLEAR";
         };

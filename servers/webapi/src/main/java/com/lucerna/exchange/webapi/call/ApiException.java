@@ -99,7 +99,8 @@ public final class ApiException extends RuntimeException {
             case REDUCE_ONLY_WOULD_INCREASE -> -2022;
             case IN_LIQUIDATION -> -2023;
             case LIMIT_EXCEEDED -> TOO_MANY_ORDERS;
-            case POSITION_LIMIT_EXCEEDED -> -2027;
+            case POSITION_LIMIT_EXCEEDED, POSITION_NOTIONAL_LIMIT -> -2027;
+            case INSUFFICIENT_FUNDS -> -2018;
             case INVALID_QUANTITY -> -4005;
             case INVALID_PRICE -> -4002;
             case INVALID_CLIENT_ORDER_ID -> -4015;

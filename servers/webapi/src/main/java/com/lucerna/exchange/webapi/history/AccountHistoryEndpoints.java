@@ -24,15 +24,26 @@ import tools.jackson.databind.node.ObjectNode;
 /** Lists an account's past orders, fills and changes of cash. */
 public final class AccountHistoryEndpoints {
     private static final Map<LedgerKind, String> INCOME_TYPES = Map.of(
-            LedgerKind.DEPOSIT, "TRANSFER",
-            LedgerKind.WITHDRAWAL, "TRANSFER",
-            LedgerKind.REALIZED_PNL, "REALIZED_PNL",
-            LedgerKind.FEE, "COMMISSION",
-            LedgerKind.FUNDING, "FUNDING_FEE",
-            LedgerKind.LIQUIDATION_PENALTY, "INSURANCE_CLEAR",
-            LedgerKind.INSURANCE, "INSURANCE_CLEAR",
-            LedgerKind.HAIRCUT, "INSURANCE_CLEAR",
-            LedgerKind.COLLECTED, "INTERNAL_TRANSFER");
+            LedgerKind.DEPOSIT,
+            "TRANSFER",
+            LedgerKind.WITHDRAWAL,
+            "TRANSFER",
+            LedgerKind.TRANSFER,
+            "TRANSFER",
+            LedgerKind.REALIZED_PNL,
+            "REALIZED_PNL",
+            LedgerKind.FEE,
+            "COMMISSION",
+            LedgerKind.FUNDING,
+            "FUNDING_FEE",
+            LedgerKind.LIQUIDATION_PENALTY,
+            "INSURANCE_CLEAR",
+            LedgerKind.INSURANCE,
+            "INSURANCE_CLEAR",
+            LedgerKind.HAIRCUT,
+            "INSURANCE_CLEAR",
+            LedgerKind.COLLECTED,
+            "INTERNAL_TRANSFER");
     private static final Map<String, Set<LedgerKind>> KINDS_BY_INCOME_TYPE = INCOME_TYPES.entrySet().stream()
             .collect(Collectors.groupingBy(
                     Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toSet())));

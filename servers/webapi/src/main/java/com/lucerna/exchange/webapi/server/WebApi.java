@@ -8,6 +8,7 @@ import com.lucerna.exchange.webapi.access.ListenKey;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.account.BalanceEndpoints;
 import com.lucerna.exchange.webapi.account.ConfigurationEndpoints;
+import com.lucerna.exchange.webapi.account.SubAccountEndpoints;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -88,6 +89,7 @@ public final class WebApi {
         addBalanceRoutes(new BalanceEndpoints(accounts.getState().getCatalog(), quoteAsset));
         addConfigurationRoutes(new ConfigurationEndpoints(accounts.getState().getCatalog()));
 
+        addSubAccountRoutes(new SubAccountEndpoints(quoteAsset));
         new AccountHistoryEndpoints(accounts.getState().getCatalog(), quoteAsset)
                 .getRoutes()
                 .forEach(this::addSigned);
@@ -116,6 +118,13 @@ public final class WebApi {
         addCommand("DELETE /fapi/v1/algoOrder", orders::cancelOrder);
         addSigned("GET /fapi/v1/openAlgoOrders", orders::listOpenOrders);
         addCommand("DELETE /fapi/v1/algoOpenOrders", orders::cancelAllOrders);
+    }
+
+    private void addSubAccountRoutes(SubAccountEndpoints subAccounts) {
+        addCommand("POST /sapi/v1/sub-account/virtualSubAccount", subAccounts::createSubAccount);
+        addSigned("GET /sapi/v1/sub-account/list", subAccounts::listSubAccounts);
+        addCommand("POST /sapi/v1/sub-account/universalTransfer", subAccounts::executeUniversalTransfer);
+        addCommand("POST /sapi/v1/sub-account/futures/internalTransfer", subAccounts::executeInternalTransfer);
     }
 
     private void addBalanceRoutes(BalanceEndpoints balances) {

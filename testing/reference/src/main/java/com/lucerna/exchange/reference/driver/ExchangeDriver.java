@@ -173,12 +173,16 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Runs administration commands, and throws {@link IllegalStateException} if one fails. */
     public void administerExchange(EncodedMessage... commands) {
-        ResultDecoder result = sendCommand(
-                Limits.ADMIN_KEY_ID,
-                Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(List.of(commands))));
+        ResultDecoder result = tryAdminister(commands);
         if (result.code() != ResultCode.OK) {
             throw new IllegalStateException("administration failed: result=" + result);
         }
+    }
+
+    public ResultDecoder tryAdminister(EncodedMessage... commands) {
+        return sendCommand(
+                Limits.ADMIN_KEY_ID,
+                Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(List.of(commands))));
     }
 
     public ResultDecoder sendCommand(int keyId, EncodedMessage command) {

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -21,6 +22,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
@@ -139,6 +141,8 @@ final class Administration {
                 state.epochLengthMs = command.epochLengthMs();
             }
             case SetWithdrawalsPausedDecoder command -> state.areWithdrawalsPaused = command.isPaused() == Flag.YES;
+            case SetFeeTierDecoder command -> state.ownership.setTier(command);
+            case AssignFeeTierDecoder command -> state.ownership.assignTier(command);
             case SetInsuranceCapDecoder command -> {
                 checkRange(SetInsuranceCapDecoder.capPpmId(), command.capPpm(), 1, 1_000_000);
                 checkRange(SetInsuranceCapDecoder.windowMsId(), command.windowMs(), 1_000, 2_678_400_000L);
@@ -155,6 +159,7 @@ final class Administration {
 
     private void setAccount(SetAccountDecoder command) {
         checkRange(SetAccountDecoder.accountIdId(), command.accountId(), 0, state.getMaxId());
+        require(!state.ownership.subAccounts.containsKey(command.accountId()), ResultCode.ALREADY_EXISTS);
         setLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
     }
 
@@ -187,12 +192,17 @@ final class Administration {
                 command.scopes().getRaw()));
     }
 
-    private void revokeKey(int senderKeyId, int keyId) {
+    void revokeKey(int senderKeyId, int keyId) {
         require(state.keys.containsKey(keyId) && !state.revokedKeyIds.contains(keyId), ResultCode.UNKNOWN_KEY);
         checkField(RevokeKeyDecoder.keyIdId(), keyId != senderKeyId);
         state.revokedKeyIds.add(keyId);
         state.markets.values().forEach(market -> market.sources.remove(keyId));
         sessions.endSessions(session -> session.key.id() == keyId, SessionEndReason.KEY_REVOKED);
+        state.ownership.creatorKeyIds.forEach((createdKeyId, creatorKeyId) -> {
+            if (creatorKeyId == keyId && !state.revokedKeyIds.contains(createdKeyId)) {
+                revokeKey(senderKeyId, createdKeyId);
+            }
+        });
     }
 
     private void setMarket(MarketParameters parameters) {

@@ -43,6 +43,7 @@ final class ExchangeState {
 
     final Solvency solvency = new Solvency(this);
     final Insurance insurance = new Insurance(this);
+    final Ownership ownership = new Ownership(this);
     final UnconfirmedStep unconfirmedStep = new UnconfirmedStep(this);
 
     long position;
@@ -82,6 +83,8 @@ final class ExchangeState {
 
     /** The steps of the present command. */
     int workCount;
+    /** The key that sent the present command. */
+    int senderKeyId;
 
     void resetStepBudgets() {
         chargedSteps.clear();

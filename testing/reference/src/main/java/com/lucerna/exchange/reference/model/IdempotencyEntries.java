@@ -1,18 +1,23 @@
 package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
-/** The results of web orders, from rules version 5. It compares whole requests where the production engine compares hashes. */
+/** The results of web orders and transfers, from rules version 5. It compares whole requests where the production engine compares hashes. */
 final class IdempotencyEntries {
     private record Entry(Order order, String request, ResultCode code, long expireTimeMs) {}
 
+    private record Transfer(int ownerId, String clientId, String request, long number, long expireTimeMs) {}
+
+    private final List<Transfer> transfers = new ArrayList<>();
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final ExchangeState state;
 
@@ -43,8 +48,24 @@ final class IdempotencyEntries {
         entries.addLast(new Entry(order, formatRequest(message), code, getServiceMs() + 600_000));
     }
 
+    /** Returns the answer to a transfer that repeats {@code clientId}. */
+    Optional<Outcome> findTransfer(Account owner, String clientId, EncodedMessage message) {
+        transfers.removeIf(transfer -> transfer.expireTimeMs <= getServiceMs());
+        return transfers.stream()
+                .filter(transfer -> transfer.ownerId == owner.id && transfer.clientId.equals(clientId))
+                .findFirst()
+                .map(transfer -> transfer.request.equals(formatRequest(message))
+                        ? Outcome.createFromCode(ResultCode.OK, transfer.number)
+                                .withDetails(OrderReason.PLACED, Flag.YES)
+                        : Outcome.createFromCode(ResultCode.ALREADY_EXISTS, transfer.number));
+    }
+
+    void addTransfer(Account owner, String clientId, EncodedMessage message, long number) {
+        transfers.add(new Transfer(owner.id, clientId, formatRequest(message), number, getServiceMs() + 600_000));
+    }
+
     boolean isFull() {
-        return entries.size() >= 1 << 27;
+        return entries.size() + transfers.size() >= 1 << 27;
     }
 
     boolean hasRoomForRejection(Account account) {

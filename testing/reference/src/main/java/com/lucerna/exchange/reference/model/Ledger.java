@@ -38,13 +38,39 @@ final class Ledger {
                 : state.fund;
         state.depositedTotal += amount;
         account.depositedTotal += amount;
+        creditCash(account, BalanceReason.DEPOSIT, amount);
+    }
+
+    private void creditCash(Account account, BalanceReason reason, long amount) {
         state.isScanRequested |= account.isLiquidating || state.solvency.isHolding;
-        changeBalance(account, 0, BalanceReason.DEPOSIT, amount);
+        changeBalance(account, 0, reason, amount);
         state.insurance.setClaim(account, state.insurance.getClaim(account) - amount);
     }
 
     Outcome withdrawCash(Account account, long amount) {
         require(!state.areWithdrawalsPaused, ResultCode.WITHDRAWALS_PAUSED);
+        checkDebit(account, amount);
+        require(
+                account.withdrawnTotal > 0
+                        || state.accounts.values().stream()
+                                        .filter(other -> other.withdrawnTotal > 0)
+                                        .count()
+                                < 4_194_304,
+                ResultCode.LIMIT_EXCEEDED);
+        state.withdrawnTotal += amount;
+        account.withdrawnTotal += amount;
+        changeBalance(account, 0, BalanceReason.WITHDRAWAL, -amount);
+        return Outcome.createFromCode(ResultCode.OK, account.withdrawnTotal);
+    }
+
+    void transferCash(Account source, Account target, long amount) {
+        checkDebit(source, amount);
+        require(target.cash + amount <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
+        changeBalance(source, 0, BalanceReason.TRANSFER, -amount);
+        creditCash(target, BalanceReason.TRANSFER, amount);
+    }
+
+    private void checkDebit(Account account, long amount) {
         require(amount > 0, ResultCode.INVALID_AMOUNT);
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
         require(
@@ -57,17 +83,6 @@ final class Ledger {
                                 state.solvency.computeWithdrawable(account),
                                 state.depositedTotal - state.withdrawnTotal),
                 ResultCode.INSUFFICIENT_FUNDS);
-        require(
-                account.withdrawnTotal > 0
-                        || state.accounts.values().stream()
-                                        .filter(other -> other.withdrawnTotal > 0)
-                                        .count()
-                                < 4_194_304,
-                ResultCode.LIMIT_EXCEEDED);
-        state.withdrawnTotal += amount;
-        account.withdrawnTotal += amount;
-        changeBalance(account, 0, BalanceReason.WITHDRAWAL, -amount);
-        return Outcome.createFromCode(ResultCode.OK, account.withdrawnTotal);
     }
 
     void settleFunding(Account account, Position position) {

@@ -109,7 +109,7 @@ final class Matching {
                                 order.id,
                                 maker.priceTicks,
                                 step.lots(),
-                                computeTakerFee(maker, step.lots())));
+                                computeTakerFee(order, maker, step.lots())));
                 tradedAccounts.add(maker.account);
             }
         }
@@ -177,7 +177,7 @@ final class Matching {
             return true;
         }
         long reducibleLots = account.getPosition(order.market).getReducibleLots(order.side);
-        int feePpm = Math.max(0, order.market.parameters.makerFeePpm);
+        int feePpm = Math.max(0, state.ownership.computeRates(order).makerPpm());
         return LongStream.of(1, reducibleLots, reducibleLots + 1, lots)
                 .filter(fillLots -> fillLots >= 1 && fillLots <= lots)
                 .allMatch(fillLots -> isFillAllowed(
@@ -294,7 +294,7 @@ final class Matching {
                         makerCopy.simulateFill(
                                 order.market, maker.side, maker.priceTicks, lots, computeMakerFee(maker, lots, false)));
                 takerCopy = takerCopy.simulateFill(
-                        order.market, order.side, maker.priceTicks, lots, computeTakerFee(maker, lots));
+                        order.market, order.side, maker.priceTicks, lots, computeTakerFee(order, maker, lots));
                 groupCopy.recordFill(maker, lots, state.steadyMs);
                 makerLots -= lots;
                 remainingLots -= lots;
@@ -313,7 +313,7 @@ final class Matching {
         if (lapseReason.isPresent()) {
             return Step.createRemoval(lapseReason.get());
         }
-        if (makerAccount.id == takerAccount.id) {
+        if (!taker.account.isLiquidating && state.ownership.isSelfTrade(makerAccount.id, takerAccount.id)) {
             return new Step(
                     taker.selfTrade == SelfTradeMode.CANCEL_TAKER ? null : OrderReason.SELF_TRADE,
                     taker.selfTrade == SelfTradeMode.CANCEL_MAKER ? null : OrderReason.SELF_TRADE,
@@ -333,7 +333,8 @@ final class Matching {
         }
         long rebate = Math.max(0, -computeMakerFee(maker, lots, false));
         if (!isLiquidation
-                && !isFillAllowed(takerAccount, taker, maker.priceTicks, lots, computeTakerFee(maker, lots), rebate)) {
+                && !isFillAllowed(
+                        takerAccount, taker, maker.priceTicks, lots, computeTakerFee(taker, maker, lots), rebate)) {
             return new Step(null, OrderReason.MARGIN, 0);
         }
         return new Step(null, null, lots);
@@ -456,14 +457,16 @@ final class Matching {
         order.filledNotional = Math.addExact(order.filledNotional, order.market.computeNotional(priceTicks, lots));
     }
 
-    private static long computeMakerFee(Order maker, long lots, boolean isLiquidation) {
+    private long computeMakerFee(Order maker, long lots, boolean isLiquidation) {
         long fee = Arithmetic.applyPpmCeil(
-                maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.makerFeePpm);
+                maker.market.computeNotional(maker.priceTicks, lots),
+                state.ownership.computeRates(maker).makerPpm());
         return isLiquidation ? Math.max(0, fee) : fee;
     }
 
-    private static long computeTakerFee(Order maker, long lots) {
+    private long computeTakerFee(Order taker, Order maker, long lots) {
         return Arithmetic.applyPpmCeil(
-                maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.takerFeePpm);
+                maker.market.computeNotional(maker.priceTicks, lots),
+                state.ownership.computeRates(taker).takerPpm());
     }
 }

@@ -8,15 +8,20 @@ import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.GroupSizeEncodingDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.KeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
@@ -27,6 +32,7 @@ import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
@@ -40,17 +46,22 @@ import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -62,7 +73,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a message is well formed, by decoding it from a bounds-checked copy. */
 final class MessageValidator {
     private static final int DEFINED_ORDER_FLAGS = 0b111;
-    private static final int DEFINED_SCOPES = 0b11111;
+    private static final int DEFINED_SCOPES = 0b1111111;
+    private static final int VERSION_4_SCOPES = 0b11111;
     /** The generated decoders map every undefined enum value to a constant with this value. */
     private static final int NULL_ENUM_VALUE = 0xFF;
 
@@ -104,7 +116,18 @@ final class MessageValidator {
                 || decoder instanceof SetDisconnectScopeDecoder
                 || decoder instanceof MassCancelSparingStopsDecoder
                 || decoder instanceof SetDeadManSwitchSparingStopsDecoder
-                || decoder instanceof SetInsuranceCapDecoder) {
+                || decoder instanceof SetInsuranceCapDecoder
+                || decoder instanceof CreateSubAccountDecoder
+                || decoder instanceof CreateKeyDecoder
+                || decoder instanceof DeleteKeyDecoder
+                || decoder instanceof TransferDecoder
+                || decoder instanceof SetTradingStateDecoder
+                || decoder instanceof SetRiskLimitsDecoder
+                || decoder instanceof SetFeeTierDecoder
+                || decoder instanceof AssignFeeTierDecoder
+                || decoder instanceof OwnerQueryDecoder
+                || decoder instanceof KeyQueryDecoder
+                || decoder instanceof SubAccountLoginInputDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof CancelMatchingOrderDecoder
@@ -154,6 +177,7 @@ final class MessageValidator {
                     AmendOrderDecoder _,
                     CancelMatchingOrderDecoder _,
                     AmendMatchingOrderDecoder _,
+                    TransferDecoder _,
                     OrderQueryDecoder _ -> 1 + Byte.toUnsignedInt(buffer.getByte(offset));
             case AdministerDecoder _, RequestsInputDecoder _, OrdersQueryDecoder _, BookQueryDecoder _ ->
                 Short.BYTES + MessageList.getMessageLength(buffer, offset);
@@ -200,7 +224,16 @@ final class MessageValidator {
             case SetDisconnectScopeDecoder command ->
                 areDefined(command.scope().value(), command.sparesStops().value());
             case MassCancelDecoder command -> areDefined(command.side().value());
-            case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
+            case IssueKeyDecoder command ->
+                (command.scopes().getRaw() & ~(rulesVersion < RulesVersion.V5 ? VERSION_4_SCOPES : DEFINED_SCOPES))
+                        == 0;
+            case CreateKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
+            case SetTradingStateDecoder command ->
+                areDefined(command.level().value(), command.state().value());
+            case SetRiskLimitsDecoder command ->
+                areDefined(command.level().value(), command.preventsSelfTrades().value());
+            case SubAccountLoginInputDecoder input ->
+                areDefined(input.cancelOnDisconnect().value());
             case SetMarketModeDecoder command ->
                 command.mode().value()
                         <= (rulesVersion < RulesVersion.V3 ? MarketMode.HALTED : MarketMode.DELISTED).value();

@@ -52,6 +52,7 @@ final class Order {
     long priority;
     long updateTimeMs;
     long requestedLots;
+    int keyId;
     OrderReason closeReason = OrderReason.PLACED;
     boolean hasTriggered;
     boolean isDeferred;

@@ -64,6 +64,7 @@ final class OrderEntry {
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
         order.sessionId = session.getOwnerId(order.triggerKind);
+        order.keyId = state.hasRules(RulesVersion.V5) ? state.senderKeyId : 0;
         order.isFromWebApi = Arithmetic.isInRange(session.slot, 256, 32_767)
                 && !order.clientOrderId.isEmpty()
                 && state.hasRules(RulesVersion.V3);
@@ -165,6 +166,7 @@ final class OrderEntry {
     }
 
     private void checkUntriggered(Order order) {
+        state.ownership.checkOrder(order, order.keyId, order.quantityLots, 0);
         if (state.hasRules(RulesVersion.V3)) {
             long untriggeredCount = order.account.openOrders.values().stream()
                     .filter(other -> other.market.id == order.market.id && other.status == OrderStatus.UNTRIGGERED)
@@ -185,6 +187,7 @@ final class OrderEntry {
         long priceTicks =
                 order.isMarket ? market.computeEdgePrice(order.side, market.parameters.priceBandPpm) : order.priceTicks;
         long quantityLots = order.getRemainingLots();
+        state.ownership.checkOrder(order, order.keyId, quantityLots, quantityLots);
         checkPriceBand(order, priceTicks);
         if (order.isReduceOnly) {
             quantityLots =
@@ -341,6 +344,8 @@ final class OrderEntry {
         } else if (priceTicks == order.priceTicks && quantityLots <= order.quantityLots) {
             registry.shrinkOrder(order, quantityLots, OrderReason.AMENDED);
         } else {
+            state.ownership.checkOrder(
+                    order, state.senderKeyId, quantityLots - order.filledLots, quantityLots - order.quantityLots);
             checkPriceBand(order, priceTicks);
             checkAddedRisk(order, priceTicks, quantityLots - order.quantityLots);
             checkFills(order, priceTicks, quantityLots - order.filledLots);
@@ -489,6 +494,8 @@ final class OrderEntry {
             case INSUFFICIENT_MARGIN -> OrderReason.MARGIN;
             case FILL_OR_KILL_UNFILLED -> OrderReason.UNFILLED_REMAINDER;
             case POSITION_LIMIT_EXCEEDED -> OrderReason.LIMIT_EXCEEDED;
+            case TRADING_BLOCKED, REDUCE_ONLY_REQUIRED, ORDER_NOTIONAL_LIMIT, POSITION_NOTIONAL_LIMIT ->
+                OrderReason.RISK_CONTROL;
             default -> OrderReason.valueOf(code.name());
         };
     }

@@ -19,8 +19,8 @@ record Outcome(
         return new Outcome(code, OrderStatus.NONE, 0, 0, 0, value, OrderReason.PLACED, Flag.NO);
     }
 
-    static Outcome describeRejection(ResultCode code, long fieldId, long commandIndex) {
-        return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, commandIndex, OrderReason.PLACED, Flag.NO);
+    static Outcome describeRejection(ResultCode code, long fieldId, long value) {
+        return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, value, OrderReason.PLACED, Flag.NO);
     }
 
     static Outcome describeListenKey(int generation, long remainingMs) {

@@ -12,11 +12,15 @@ import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.KeyQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.KeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
@@ -65,6 +69,13 @@ final class QueryReplies {
                 }
                 case QuoteGroupQueryDecoder query ->
                     describeQuoteGroup(state.getAccount(accountId).getQuoteGroup(query.groupId()));
+                case OwnerQueryDecoder query ->
+                    new OwnerReplies(state)
+                            .describeOwner(
+                                    state.getAccount(query.accountId() == 0 ? accountId : query.accountId()),
+                                    writer.begin(new OwnerReplyEncoder()));
+                case KeyQueryDecoder query ->
+                    new OwnerReplies(state).describeKey(accountId, query.keyId(), writer.begin(new KeyReplyEncoder()));
                 case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
                 case DepthQueryDecoder query -> describeDepth(state.getMarket(query.marketId()), query.levelCount());
                 case BookQueryDecoder query -> listBook(query);

@@ -165,6 +165,11 @@ final class Quoting {
                         .filter(quote -> quote.side == best.side)
                         .mapToLong(Order::getRemainingLots)
                         .sum();
+        state.ownership.checkOrder(
+                best,
+                state.senderKeyId,
+                levels.stream().mapToLong(level -> level.lots).max().orElseThrow(),
+                addedLots);
         OrderEntry.checkPriceBand(best, best.priceTicks);
         OrderEntry.checkExposure(state, best, addedLots);
         OrderEntry.checkInitialMargin(best, addedLots);

@@ -8,12 +8,16 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
@@ -36,10 +40,14 @@ import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
@@ -73,9 +81,11 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Sessions sessions = new Sessions(state, events);
     private final QueryReplies queryReplies = new QueryReplies(state);
     private final Administration administration;
+    private final OwnerRequests ownerRequests;
 
     public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
         administration = new Administration(state, events, sessions, pricing, genesis, verifier);
+        ownerRequests = new OwnerRequests(state, ledger, registry, idempotency, administration);
         state.epochLengthMs = genesis.getEpochLengthMs();
         state.keys.put(
                 Limits.ADMIN_KEY_ID, new ExchangeState.Key(Limits.ADMIN_KEY_ID, state.feeAccount, GENESIS_KEY_SCOPES));
@@ -110,7 +120,12 @@ public final class ReferenceEngine implements BatchExecutor {
             var decoder = MessageValidator.decodeWellFormed(message, state.rulesVersion);
             switch (decoder) {
                 case SourceInputDecoder input -> shardId = input.shardId();
-                case LoginInputDecoder input -> sessions.handleLogin(shardId, input);
+                case LoginInputDecoder input -> sessions.handleLogin(shardId, input, 0);
+                case SubAccountLoginInputDecoder input ->
+                    sessions.handleLogin(
+                            shardId,
+                            Messages.wrapDecoder(new LoginInputDecoder(), message.getBuffer(), 0),
+                            input.subAccountId());
                 case RequestsInputDecoder input -> sessions.handleRequests(shardId, input, this::executeCommand);
                 case DisconnectInputDecoder input -> sessions.handleDisconnect(input);
                 case TimedDisconnectInputDecoder input -> {
@@ -138,6 +153,7 @@ public final class ReferenceEngine implements BatchExecutor {
 
     private Outcome executeCommand(Session session, EncodedMessage message) {
         ExchangeState.Key key = session.key;
+        state.senderKeyId = key.id();
         try {
             return switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
                 case PlaceOrderDecoder command ->
@@ -167,6 +183,12 @@ public final class ReferenceEngine implements BatchExecutor {
                 case SetQuoteProtectionDecoder command -> Quoting.setProtection(authorizeTrading(key), command);
                 case ResetQuoteProtectionDecoder command ->
                     Quoting.resetProtection(authorizeTrading(key), command.groupId());
+                case CreateSubAccountDecoder command -> ownerRequests.createSubAccount(key, command);
+                case CreateKeyDecoder command -> ownerRequests.createKey(key, command);
+                case DeleteKeyDecoder command -> ownerRequests.deleteKey(key, command.keyId());
+                case TransferDecoder command -> ownerRequests.transferCash(key, command, message);
+                case SetTradingStateDecoder command -> ownerRequests.setTradingState(key, command);
+                case SetRiskLimitsDecoder command -> ownerRequests.setRiskLimits(key, command);
                 case UpdateListenKeyDecoder command -> {
                     require(ScopesDecoder.read(key.scopes()), ResultCode.NOT_PERMITTED);
                     yield sessions.listenKeys.updateListenKey(session, command.action());
@@ -188,7 +210,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 case null, default -> throw new Rejection(ResultCode.MALFORMED);
             };
         } catch (Rejection rejection) {
-            return Outcome.createFromCode(rejection.getCode(), 0);
+            return Outcome.describeRejection(rejection.getCode(), rejection.getFieldId(), rejection.getValue());
         }
     }
 
@@ -228,6 +250,11 @@ public final class ReferenceEngine implements BatchExecutor {
 
     @Override
     public int getMinRulesVersion() {
+        if (!state.ownership.tiers.isEmpty()
+                || state.keys.values().stream()
+                        .anyMatch(key -> ScopesDecoder.risk(key.scopes()) || ScopesDecoder.manage(key.scopes()))) {
+            return RulesVersion.V5;
+        }
         boolean needsVersion5 = state.markets.higherKey(256) != null
                 || state.accounts.values().stream().anyMatch(Account::usesQuotesOrCancelScopes)
                 || state.sessions.stream().anyMatch(session -> session.hasSessionScope || session.sparesStops)
@@ -247,6 +274,7 @@ public final class ReferenceEngine implements BatchExecutor {
 
         if (rulesVersion < RulesVersion.V5) {
             sessions.listenKeys.returnToVersion4();
+            state.openOrders.values().forEach(order -> order.keyId = 0);
         }
         state.rulesVersion = rulesVersion;
         clocks.applyRulesVersion();

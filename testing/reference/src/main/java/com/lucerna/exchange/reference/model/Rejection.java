@@ -8,15 +8,21 @@ final class Rejection extends RuntimeException {
 
     private final ResultCode code;
     private final long fieldId;
+    private final long value;
 
     Rejection(ResultCode code) {
-        this(code, 0);
+        this(code, 0, 0);
     }
 
-    private Rejection(ResultCode code, long fieldId) {
+    private Rejection(ResultCode code, long fieldId, long value) {
         super(code.name(), null, false, false);
         this.code = code;
         this.fieldId = fieldId;
+        this.value = value;
+    }
+
+    static Rejection createWithValue(ResultCode code, long value) {
+        return new Rejection(code, 0, value);
     }
 
     static void require(boolean condition, ResultCode code) {
@@ -27,7 +33,7 @@ final class Rejection extends RuntimeException {
 
     static void checkField(long fieldId, boolean condition) {
         if (!condition) {
-            throw new Rejection(ResultCode.INVALID_PARAMETER, fieldId);
+            throw new Rejection(ResultCode.INVALID_PARAMETER, fieldId, 0);
         }
     }
 
@@ -37,5 +43,9 @@ final class Rejection extends RuntimeException {
 
     ResultCode getCode() {
         return code;
+    }
+
+    long getValue() {
+        return value;
     }
 }

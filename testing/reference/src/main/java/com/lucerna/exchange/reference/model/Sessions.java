@@ -46,7 +46,7 @@ final class Sessions {
         listenKeys = new ListenKeys(state, events);
     }
 
-    void handleLogin(int shardId, LoginInputDecoder login) {
+    void handleLogin(int shardId, LoginInputDecoder login, int subAccountId) {
         ExchangeState.Key key = state.keys.get(login.keyId());
         if (key == null || state.revokedKeyIds.contains(key.id())) {
             refuseLogin(shardId, login, LoginStatus.UNKNOWN_KEY, 0);
@@ -63,7 +63,7 @@ final class Sessions {
         if (session.isConnected
                 && session.connectionNumber == login.connectionNumber()
                 && session.loginId == login.loginId()) {
-            acceptLogin(shardId, session);
+            acceptLogin(shardId, session, subAccountId);
         } else if (login.connectionNumber() <= session.connectionNumber) {
             refuseLogin(shardId, login, LoginStatus.STALE_CONNECTION, session.connectionNumber);
         } else if (isNew && keySessions.size() == MAX_SESSIONS_PER_KEY) {
@@ -75,7 +75,7 @@ final class Sessions {
                 state.sessions.add(session);
             }
             connectSession(shardId, session, login);
-            acceptLogin(shardId, session);
+            acceptLogin(shardId, session, subAccountId);
         }
     }
 
@@ -105,7 +105,10 @@ final class Sessions {
                         .connectionNumber(connectionNumber));
     }
 
-    private void acceptLogin(int shardId, Session session) {
+    private void acceptLogin(int shardId, Session session, int subAccountId) {
+        Account account = state.ownership.getOwnerId(subAccountId) == session.key.account().id
+                ? state.getAccount(subAccountId)
+                : session.key.account();
         int listenKeyGeneration = listenKeys.refreshAtLogin(session);
         LoginOutputEncoder output = events.beginMessage(new LoginOutputEncoder())
                 .position(state.position)
@@ -114,8 +117,8 @@ final class Sessions {
                 .status(LoginStatus.ACCEPTED)
                 .sessionId(session.id)
                 .connectionId(session.connectionId)
-                .accountId(session.key.account().id)
-                .requestsPerSecond(session.key.account().requestsPerSecond)
+                .accountId(account.id)
+                .requestsPerSecond(account.requestsPerSecond)
                 .connectionNumber(session.connectionNumber)
                 .lastSequence(session.lastSequence);
         output.buffer().putByte(output.scopes().offset(), session.key.scopes());

@@ -167,10 +167,14 @@ public final class Ledger {
                 state.getRules().getIdLimits().isValidAccountId(deposit.accountId())
                         ? deposit.accountId()
                         : Limits.INSURANCE_ACCOUNT_ID);
-        accounts.addCash(account, amount);
         AccountRecord.DEPOSITED_TOTAL.add(account, amount);
         GlobalRecord.DEPOSITED_TOTAL.add(state.global, amount);
-        events.emitBalanceEvent(account, 0, BalanceReason.DEPOSIT, amount);
+        creditCash(account, BalanceReason.DEPOSIT, amount);
+    }
+
+    private void creditCash(long account, BalanceReason reason, long amount) {
+        accounts.addCash(account, amount);
+        events.emitBalanceEvent(account, 0, reason, amount);
         fund.setClaim(account, accounts.getInsuranceClaim(account) - amount);
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0 || hold.isActive()) {
             state.requestRiskScan(ScanLevels.AT_RISK);
@@ -182,6 +186,33 @@ public final class Ledger {
         if (GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(state.global) != 0) {
             return ResultCode.WITHDRAWALS_PAUSED;
         }
+        ResultCode code = checkDebit(account, amount);
+        if (code != ResultCode.OK) {
+            return code;
+        }
+        accounts.addCash(account, -amount);
+        result.setValue(AccountRecord.WITHDRAWN_TOTAL.add(account, amount));
+        GlobalRecord.WITHDRAWN_TOTAL.add(state.global, amount);
+        events.emitBalanceEvent(account, 0, BalanceReason.WITHDRAWAL, -amount);
+        return ResultCode.OK;
+    }
+
+    /** For solvency, a transfer is a withdrawal and a deposit. */
+    public ResultCode transferCash(long source, long target, long amount) {
+        ResultCode code = checkDebit(source, amount);
+        if (code != ResultCode.OK) {
+            return code;
+        }
+        if (AccountRecord.CASH.get(target) > EngineLimits.BALANCE_LIMIT - amount) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        accounts.addCash(source, -amount);
+        events.emitBalanceEvent(source, 0, BalanceReason.TRANSFER, -amount);
+        creditCash(target, BalanceReason.TRANSFER, amount);
+        return ResultCode.OK;
+    }
+
+    private ResultCode checkDebit(long account, long amount) {
         if (amount <= 0) {
             return ResultCode.INVALID_AMOUNT;
         }
@@ -202,10 +233,6 @@ public final class Ledger {
         if (amount > Math.min(vaultCash, margin.computeWithdrawable(account))) {
             return ResultCode.INSUFFICIENT_FUNDS;
         }
-        accounts.addCash(account, -amount);
-        result.setValue(AccountRecord.WITHDRAWN_TOTAL.add(account, amount));
-        GlobalRecord.WITHDRAWN_TOTAL.add(state.global, amount);
-        events.emitBalanceEvent(account, 0, BalanceReason.WITHDRAWAL, -amount);
         return ResultCode.OK;
     }
 

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.protocol.FeeRates;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder.TiersDecoder;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists a market or replaces its parameters. */
 public final class MarketListing {
-    private static final int MAX_FEE_PPM = 10_000;
+
     private static final int MAX_SMALL_RATE_PPM = 50_000;
     private static final int MIN_INITIAL_MARGIN_PPM = 1_000;
     private static final long MIN_FUNDING_INTERVAL_MS = 1_000;
@@ -132,8 +133,9 @@ public final class MarketListing {
         checkRange(SetMarketDecoder.lotSizeNanosId(), command.lotSizeNanos(), 1, Long.MAX_VALUE);
         checkRange(SetMarketDecoder.maxPositionLotsId(), command.maxPositionLots(), 1, Integer.MAX_VALUE);
         checkRange(SetMarketDecoder.maxOrderLotsId(), command.maxOrderLots(), 1, command.maxPositionLots());
-        checkRange(SetMarketDecoder.takerFeePpmId(), command.takerFeePpm(), 0, MAX_FEE_PPM);
-        checkRange(SetMarketDecoder.makerFeePpmId(), command.makerFeePpm(), -command.takerFeePpm(), MAX_FEE_PPM);
+        checkRange(SetMarketDecoder.takerFeePpmId(), command.takerFeePpm(), 0, FeeRates.MAX_FEE_PPM);
+        checkRange(
+                SetMarketDecoder.makerFeePpmId(), command.makerFeePpm(), -command.takerFeePpm(), FeeRates.MAX_FEE_PPM);
         checkRange(SetMarketDecoder.priceBandPpmId(), command.priceBandPpm(), 0, Arithmetic.MILLION);
         checkRange(
                 SetMarketDecoder.liquidationSlippagePpmId(), command.liquidationSlippagePpm(), 0, Arithmetic.MILLION);

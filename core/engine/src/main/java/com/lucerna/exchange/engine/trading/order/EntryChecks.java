@@ -30,6 +30,7 @@ public final class EntryChecks {
     private final CommandResult result;
     private final StepBudget budget;
     final MatchSimulator simulator;
+    public final RiskChecks risk;
 
     public EntryChecks(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
         this.state = state;
@@ -38,11 +39,16 @@ public final class EntryChecks {
         this.margin = margin;
         this.result = result;
         this.budget = budget;
+        risk = new RiskChecks(state, result);
         simulator = new MatchSimulator(state, margin, result, budget);
     }
 
     /** Returns the first failure. It gives a market order its price, and cuts a reduce-only order's lots. */
     ResultCode checkEntry(OrderRequest request, long position, Market market) {
+        ResultCode code = risk.checkOrder(request, request.lots - request.replacedLots, position, market);
+        if (code != ResultCode.OK) {
+            return code;
+        }
         int side = request.getSide();
         int bandEdgeTicks = market.getBandEdgeTicks(side);
         if (request.hasAttribute(OrderRecord.MARKET_ORDER)) {
@@ -52,7 +58,7 @@ public final class EntryChecks {
             return ResultCode.PRICE_BAND;
         }
         boolean isReduceOnly = request.hasAttribute(OrderRecord.REDUCE_ONLY);
-        ResultCode code = isReduceOnly ? checkReduceOnly(request, position) : checkExposure(request, position, market);
+        code = isReduceOnly ? checkReduceOnly(request, position) : checkExposure(request, position, market);
         if (code != ResultCode.OK) {
             return code;
         }
@@ -95,7 +101,11 @@ public final class EntryChecks {
     }
 
     /** The checks of a new order with a trigger, which holds no margin until it fires. */
-    ResultCode checkUntriggered(OrderRequest request, long position) {
+    ResultCode checkUntriggered(OrderRequest request, long position, Market market) {
+        ResultCode code = risk.checkOrder(request, /* addedLots= */ 0, position, market);
+        if (code != ResultCode.OK) {
+            return code;
+        }
         if (!state.getRules().limitsUntriggeredOrders()) {
             return ResultCode.OK;
         }

@@ -58,7 +58,7 @@ final class MatchSimulator {
         this.result = result;
         this.budget = budget;
         trade = new Trade();
-        restingCheck = new RestingFillCheck(margin);
+        restingCheck = new RestingFillCheck(margin, state.feeTiers);
     }
 
     /** If it returns false, it charges the command one step for each order within reach. */
@@ -170,7 +170,7 @@ final class MatchSimulator {
     private @Nullable OrderReason simulateStep(OrderRequest request, long maker, Market market) {
         stepCount++;
         int party = findParty(state.openOrders.getPosition(maker));
-        if (party == TAKER) {
+        if (state.owners.isSelfTrade(request.accountId, OrderRecord.ACCOUNT_ID.get(maker))) {
             return OrderRecord.unpackSelfTradeMode(request.attributes) == SelfTradeMode.CANCEL_MAKER.value()
                     ? null
                     : OrderReason.SELF_TRADE;
@@ -186,8 +186,10 @@ final class MatchSimulator {
         }
         int makerLots = Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);
         trade.setTerms(market, takerSide, OrderRecord.PRICE_TICKS.get(maker), Math.min(remainingLots, makerLots));
-        if (trade.lots > 0 && simulateFill(party, Sides.getOpposite(takerSide), trade.computeMakerFee())) {
-            if (!simulateFill(TAKER, takerSide, trade.computeTakerFee())) {
+        trade.makerFee = trade.computeFee(state.feeTiers.getMakerFeePpm(OrderRecord.ACCOUNT_ID.get(maker), market));
+        if (trade.lots > 0 && simulateFill(party, Sides.getOpposite(takerSide), trade.makerFee)) {
+            if (!simulateFill(
+                    TAKER, takerSide, trade.computeFee(state.feeTiers.getTakerFeePpm(request.accountId, market)))) {
                 return OrderReason.MARGIN;
             }
             remainingLots -= trade.lots;

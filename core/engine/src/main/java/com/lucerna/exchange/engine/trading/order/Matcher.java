@@ -53,7 +53,7 @@ public final class Matcher {
         this.budget = budget;
         global = state.global;
         trade = new Trade();
-        restingCheck = new RestingFillCheck(margin);
+        restingCheck = new RestingFillCheck(margin, state.feeTiers);
         this.margin = margin;
         this.ledger = ledger;
         this.remover = remover;
@@ -139,7 +139,9 @@ public final class Matcher {
         int makerSide = OrderRecord.getSide(maker);
         int lots = Math.min(takerLots, getTradableLots(maker, PositionRecord.LOTS.get(position)));
         terms.setTerms(market, Sides.getOpposite(makerSide), OrderRecord.PRICE_TICKS.get(maker), lots);
-        terms.makerFee = Math.max(minMakerFee, terms.computeMakerFee());
+        terms.makerFee = Math.max(
+                minMakerFee,
+                terms.computeFee(state.feeTiers.getMakerFeePpm(OrderRecord.ACCOUNT_ID.get(maker), market)));
         if (lots > 0 && margin.passesFillCheck(terms, position, makerSide, terms.makerFee, 0, 0)) {
             return true;
         }
@@ -230,7 +232,7 @@ public final class Matcher {
             remover.removeVoidedOrExpired(maker, market);
             return null;
         }
-        if (OrderRecord.ACCOUNT_ID.get(maker) == OrderRecord.ACCOUNT_ID.get(taker)) {
+        if (state.owners.isSelfTrade(OrderRecord.ACCOUNT_ID.get(taker), OrderRecord.ACCOUNT_ID.get(maker))) {
             int mode = OrderRecord.unpackSelfTradeMode(OrderRecord.ATTRIBUTES.get(taker));
             if (mode != SelfTradeMode.CANCEL_TAKER.value()) {
                 remover.removeOrder(maker, market, OrderReason.SELF_TRADE);
@@ -241,7 +243,7 @@ public final class Matcher {
             return null;
         }
         long position = openOrders.getPosition(taker);
-        long fee = trade.computeTakerFee();
+        long fee = trade.computeFee(state.feeTiers.getTakerFeePpm(OrderRecord.ACCOUNT_ID.get(taker), market));
         if (!margin.passesFillCheck(trade, position, trade.takerSide, fee, 0, 0)) {
             return OrderReason.MARGIN;
         }

@@ -46,7 +46,7 @@ public final class OrderCommands {
     private final IdempotencyTable idempotency;
     private final LegacyRejections legacyRejections;
     private final InputBuffer input;
-    private final EntryChecks entryChecks;
+    final EntryChecks entryChecks;
     private final Matcher matcher;
     private final OrderRemover remover;
     private final EventWriter events;
@@ -375,7 +375,7 @@ public final class OrderCommands {
         int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
         request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
         if (triggerKind != 0) {
-            ResultCode code = entryChecks.checkUntriggered(request, position);
+            ResultCode code = entryChecks.checkUntriggered(request, position, market);
             if (code != ResultCode.OK) {
                 return code;
             }
@@ -423,6 +423,9 @@ public final class OrderCommands {
             OrderExtensionRecord.TRIGGER_KIND.set(extension, triggerKind);
             OrderExtensionRecord.TRIGGER_PRICE_TICKS.set(extension, (int) triggerPriceTicks);
             OrderExtensionRecord.EXPIRE_TIME_MS.set(extension, expireTimeMs);
+            if (triggerKind != 0 && state.getRules().storesKeysOfStops()) {
+                OrderExtensionRecord.KEY_ID.set(extension, entryChecks.risk.keyId);
+            }
         }
         return order;
     }

@@ -27,19 +27,23 @@ final class QuoteChecks {
     private final StepBudget budget;
     private final ExecutionCounters counters;
     private final RestingFillCheck restingCheck;
+    private final RiskChecks risk;
+    private final OrderRequest largestQuote = new OrderRequest();
 
     QuoteChecks(
             ExchangeState state,
             MarginCalculator margin,
             OrderRemover remover,
             StepBudget budget,
-            ExecutionCounters counters) {
+            ExecutionCounters counters,
+            RiskChecks risk) {
+        this.risk = risk;
         this.state = state;
         this.margin = margin;
         this.remover = remover;
         this.budget = budget;
         this.counters = counters;
-        restingCheck = new RestingFillCheck(margin);
+        restingCheck = new RestingFillCheck(margin, state.feeTiers);
     }
 
     static ResultCode checkTerms(LadderSide bids, LadderSide asks, Market market) {
@@ -102,6 +106,10 @@ final class QuoteChecks {
         if (exceedsLimit(account, position, group, addedCount)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
+        ResultCode riskCode = checkRisk(ladder, accountId, position, market);
+        if (riskCode != ResultCode.OK) {
+            return riskCode;
+        }
         int side = ladder.side;
         int bestTicks = ladder.priceTicks[bestLevel];
         if (Sides.getSign(side) * (bestTicks - market.getBandEdgeTicks(side)) > 0) {
@@ -115,6 +123,15 @@ final class QuoteChecks {
             return ResultCode.INSUFFICIENT_MARGIN;
         }
         return tryClearBook(market, side, bestTicks, group) ? ResultCode.OK : ResultCode.POST_ONLY_WOULD_CROSS;
+    }
+
+    private ResultCode checkRisk(LadderSide ladder, int accountId, long position, Market market) {
+        int maxLots = 0;
+        for (int level = 0; level < ladder.levelCount; level++) {
+            maxLots = Math.max(maxLots, ladder.lots[level]);
+        }
+        largestQuote.setTerms(accountId, ladder.side, 0, maxLots, 0);
+        return risk.checkOrder(largestQuote, ladder.addedLots, position, market);
     }
 
     /** One side can grow before the other shrinks, so the shared tables must have room for a whole ladder. */

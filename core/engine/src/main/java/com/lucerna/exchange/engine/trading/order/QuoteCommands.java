@@ -48,7 +48,7 @@ public final class QuoteCommands {
         this.matcher = matcher;
         this.remover = remover;
         this.result = result;
-        checks = new QuoteChecks(state, margin, remover, budget, counters);
+        checks = new QuoteChecks(state, margin, remover, budget, counters, orders.entryChecks.risk);
         bids = new LadderSide(Sides.BUY, state.ownedOrders);
         asks = new LadderSide(Sides.SELL, state.ownedOrders);
     }

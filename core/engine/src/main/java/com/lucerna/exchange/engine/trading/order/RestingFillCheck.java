@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.order;
 
+import com.lucerna.exchange.engine.state.FeeTiers;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
@@ -9,9 +10,11 @@ import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 /** Finds whether an order would pass the fill check as a maker, for a fill of any size. */
 final class RestingFillCheck {
     private final MarginCalculator margin;
+    private final FeeTiers feeTiers;
     private final Trade trade = new Trade();
 
-    RestingFillCheck(MarginCalculator margin) {
+    RestingFillCheck(MarginCalculator margin, FeeTiers feeTiers) {
+        this.feeTiers = feeTiers;
         this.margin = margin;
     }
 
@@ -34,7 +37,8 @@ final class RestingFillCheck {
                 previousLots = fillLots;
                 trade.setTerms(market, Sides.getOpposite(side), priceTicks, fillLots);
                 // A liquidation pays no rebate.
-                long fee = Math.max(0, trade.computeMakerFee());
+                long fee = Math.max(
+                        0, trade.computeFee(feeTiers.getMakerFeePpm(PositionRecord.ACCOUNT_ID.get(position), market)));
                 if (!margin.passesFillCheck(trade, position, side, fee, pendingLots, pendingEquity)) {
                     return false;
                 }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.RuleClocks;
@@ -201,6 +202,7 @@ public final class Triggers {
                 OrderRecord.getRemainingLots(order),
                 0);
         result.setWorkCount(0);
+        entryChecks.risk.selectKey(OrderExtensionRecord.KEY_ID.get(state.knownOrders.getExtension(order)));
         ResultCode code = entryChecks.checkEntry(request, state.openOrders.getPosition(order), market);
         boolean isDeferred = state.getRules().keepsStopRemainders()
                 ? code != ResultCode.OK && StopRemainders.shouldKeep(state, margin, order, toCloseReason(code))
@@ -241,6 +243,8 @@ public final class Triggers {
             case POST_ONLY_WOULD_CROSS -> OrderReason.POST_ONLY_WOULD_CROSS;
             case INSUFFICIENT_MARGIN -> OrderReason.MARGIN;
             case FILL_OR_KILL_UNFILLED -> OrderReason.UNFILLED_REMAINDER;
+            case TRADING_BLOCKED, REDUCE_ONLY_REQUIRED, ORDER_NOTIONAL_LIMIT, POSITION_NOTIONAL_LIMIT ->
+                OrderReason.RISK_CONTROL;
             default -> OrderReason.TRIGGER_REJECTED;
         };
     }

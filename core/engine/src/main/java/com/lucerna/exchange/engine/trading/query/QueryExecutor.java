@@ -9,9 +9,11 @@ import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.KeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import org.agrona.DirectBuffer;
@@ -76,6 +78,15 @@ public final class QueryExecutor {
                         input.wrapDecoder(marketsQuery, message).marketId());
             case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(input.wrapDecoder(depthQuery, message));
             case BookQueryDecoder.TEMPLATE_ID -> bookQueries.listOrders(input.wrapDecoder(bookQuery, message));
+            case OwnerQueryDecoder.TEMPLATE_ID ->
+                new OwnerQueries(state, reply)
+                        .describeOwner(accountId, input.wrapDecoder(new OwnerQueryDecoder(), message));
+            case KeyQueryDecoder.TEMPLATE_ID ->
+                new OwnerQueries(state, reply)
+                        .describeKey(
+                                accountId,
+                                input.wrapDecoder(new KeyQueryDecoder(), message)
+                                        .keyId());
             case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
             default -> reply.writeError(ResultCode.MALFORMED);
         };

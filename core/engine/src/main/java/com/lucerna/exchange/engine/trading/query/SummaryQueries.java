@@ -141,17 +141,7 @@ final class SummaryQueries {
                 .epochLengthMs(GlobalRecord.EPOCH_LENGTH_MS.get(global))
                 .adminSequence(GlobalRecord.ADMIN_SEQUENCE.get(global))
                 .areWithdrawalsPaused(GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(global) != 0 ? Flag.YES : Flag.NO)
-                .nextAccountId(findNextAccountId());
-    }
-
-    /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
-    private int findNextAccountId() {
-        int accountId = Math.min(
-                accounts.getMaxAccountId() + 1, state.getRules().getIdLimits().maxId());
-        while (accounts.hasAccount(accountId)) {
-            accountId--;
-        }
-        return accountId;
+                .nextAccountId(state.findNextAccountId());
     }
 
     private void describeMarket(Market market, MarketsReplyEncoder.MarketsEncoder row) {

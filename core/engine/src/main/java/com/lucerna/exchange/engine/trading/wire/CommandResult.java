@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
 
 /** The stored result of the command that is executing. Outside a command its methods do nothing. */
 public final class CommandResult {
@@ -41,6 +42,12 @@ public final class CommandResult {
     /** An administration has no order, so its result carries the field in place of the order id. */
     public void setInvalidFieldId(int fieldId) {
         ResultRecord.ORDER_ID.set(record, fieldId);
+    }
+
+    public void setRiskLevel(RiskLevel level) {
+        if (record != NO_RECORD) {
+            setValue(level.value());
+        }
     }
 
     public void describeListenKey(int generation, long remainingMs) {

@@ -1,0 +1,54 @@
+package com.lucerna.exchange.engine.snapshot;
+
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.FeeTierRecord;
+import com.lucerna.exchange.engine.state.MemberRecord;
+import com.lucerna.exchange.engine.state.RiskControlRecord;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
+
+/** Loads the next record of the sections of fee tiers, members and risk controls. */
+final class OwnerLoader {
+    private OwnerLoader() {}
+
+    static void loadFeeTier(ExchangeState state, ChunkBuffer buffer) {
+        long source = buffer.decodeRecord();
+        int feeTier = FeeTierRecord.FEE_TIER.get(source);
+        buffer.checkField(feeTier >= 1 && feeTier <= FeeTierRecord.MAX_FEE_TIER, "feeTier", feeTier);
+        FeeTierRecord.CODEC.copyFields(source, state.feeTiers.table.claimRecord(feeTier));
+    }
+
+    /** A sub-account can have a lower id than its owner, and then creates the owner's record. */
+    static void loadMember(ExchangeState state, ChunkBuffer buffer) {
+        long source = buffer.decodeRecord();
+        int accountId = MemberRecord.ACCOUNT_ID.get(source);
+        int ownerId = MemberRecord.OWNER_ID.get(source);
+        int feeTier = MemberRecord.FEE_TIER.get(source);
+        buffer.checkField(state.owners.ownsAccount(ownerId, ownerId), "ownerId", ownerId);
+        buffer.checkField(
+                accountId == ownerId || (state.accounts.hasAccount(accountId) && !state.owners.isMember(accountId)),
+                "accountId",
+                accountId);
+        buffer.checkField(feeTier == 0 || state.feeTiers.hasTier(feeTier), "feeTier", feeTier);
+        MemberRecord.CODEC.copyFields(
+                source,
+                accountId == ownerId
+                        ? state.owners.claimMember(accountId)
+                        : state.owners.addMember(accountId, ownerId));
+    }
+
+    static void loadControl(ExchangeState state, ChunkBuffer buffer) {
+        long source = buffer.decodeRecord();
+        int level = RiskControlRecord.LEVEL.get(source);
+        int targetId = RiskControlRecord.TARGET_ID.get(source);
+        buffer.checkField(level <= RiskLevel.KEY.value(), "level", level);
+        buffer.checkField(
+                level == RiskLevel.KEY.value()
+                        ? state.sessions.findKey(targetId) != Table.NO_RECORD
+                        : state.accounts.hasAccount(targetId),
+                "targetId",
+                targetId);
+        RiskControlRecord.CODEC.copyFields(
+                source, state.owners.claimControl(RiskControlRecord.getLevel(source), targetId));
+    }
+}

@@ -1,0 +1,115 @@
+package com.lucerna.exchange.engine.trading;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
+
+import com.lucerna.exchange.engine.KeyListener;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.MemberRecord;
+import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.engine.trading.market.PriceOracle;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
+
+/** Issues and revokes API keys, for the administrator and for owners. */
+final class ApiKeys {
+    private static final int MAX_UNREVOKED_KEYS_PER_OWNER = 256;
+    /** Key ids are never reused, so this bounds the ids that one owner can take. */
+    private static final int MAX_CREATED_KEYS_PER_OWNER = 4_096;
+
+    private final ExchangeState state;
+    private final Connections connections;
+    private final PriceOracle oracle;
+    private KeyListener listener = (_, _) -> {};
+
+    ApiKeys(ExchangeState state, Connections connections, PriceOracle oracle) {
+        this.state = state;
+        this.connections = connections;
+        this.oracle = oracle;
+    }
+
+    void setListener(KeyListener listener) {
+        this.listener = listener;
+    }
+
+    ResultCode issueKey(IssueKeyDecoder command) {
+        checkField(IssueKeyDecoder.keyIdId(), state.getRules().getIdLimits().isValidKeyId(command.keyId()));
+        checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
+        if (state.sessions.findKey(command.keyId()) != NO_RECORD) {
+            return ResultCode.ALREADY_EXISTS;
+        }
+        if (!state.accounts.hasAccount(command.accountId())) {
+            return ResultCode.UNKNOWN_ACCOUNT;
+        }
+        if (state.sessions.getKeyCount() >= state.getRules().getIdLimits().maxKeyCount()) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        state.sessions.createKey(
+                command.keyId(), command.accountId(), command.scopes().getRaw());
+        listener.onKeyChanged(command.keyId(), false);
+        return ResultCode.OK;
+    }
+
+    ResultCode createOwnedKey(long session, CreateKeyDecoder command, CommandResult result) {
+        int ownerId = SessionRecord.ACCOUNT_ID.get(session);
+        if (!state.owners.ownsAccount(ownerId, command.accountId())) {
+            return ResultCode.UNKNOWN_ACCOUNT;
+        }
+        int scopes = command.scopes().getRaw();
+        int grantableScopes = SessionRecord.SCOPES.get(session)
+                & (KeyRecord.READ_SCOPE
+                        | KeyRecord.TRADE_SCOPE
+                        | (command.accountId() == ownerId ? KeyRecord.RISK_SCOPE : 0));
+        checkField(CreateKeyDecoder.scopesId(), scopes != 0 && (scopes & ~grantableScopes) == 0);
+        int keyId = Math.max(state.sessions.getMaxKeyId() + 1, command.minId());
+        if (!Sessions.isValidKeyId(keyId)
+                || MemberRecord.CREATED_KEY_COUNT.get(state.owners.getMember(ownerId)) >= MAX_CREATED_KEYS_PER_OWNER
+                || state.owners.listCreatedKeys(ownerId).count() >= MAX_UNREVOKED_KEYS_PER_OWNER) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        MemberRecord.CREATED_KEY_COUNT.add(state.owners.claimMember(ownerId), 1);
+        long key = state.sessions.createKey(keyId, command.accountId(), scopes);
+        KeyRecord.CREATOR_KEY_ID.set(key, SessionRecord.KEY_ID.get(session));
+        state.owners.indexKey(key);
+        listener.onKeyChanged(keyId, false);
+        result.setValue(keyId);
+        return ResultCode.OK;
+    }
+
+    ResultCode revokeOwnedKey(long session, int keyId) {
+        long key = state.owners.findOwnedKey(SessionRecord.ACCOUNT_ID.get(session), keyId);
+        if (key == NO_RECORD) {
+            return ResultCode.UNKNOWN_KEY;
+        }
+        return (KeyRecord.SCOPES.get(key) & ~SessionRecord.SCOPES.get(session)) == 0
+                ? revokeKey(keyId, SessionRecord.KEY_ID.get(session))
+                : ResultCode.NOT_PERMITTED;
+    }
+
+    ResultCode revokeKey(int keyId, int senderKeyId) {
+        long key = state.sessions.findKey(keyId);
+        if (key == NO_RECORD || KeyRecord.IS_REVOKED.get(key) != 0) {
+            return ResultCode.UNKNOWN_KEY;
+        }
+        checkField(RevokeKeyDecoder.keyIdId(), keyId != senderKeyId);
+        state.sessions.keys.prepareWrite(key);
+        KeyRecord.IS_REVOKED.set(key, 1);
+        state.owners.removeKey(key);
+        oracle.dropSources(keyId);
+        connections.endSessionsOfKey(key);
+        listener.onKeyChanged(keyId, true);
+        // Whoever held the key could read the secrets of the keys that it created.
+        for (long createdKey : state.owners
+                .listCreatedKeys(KeyRecord.ACCOUNT_ID.get(key))
+                .filter(other -> KeyRecord.CREATOR_KEY_ID.get(other) == keyId)
+                .toArray()) {
+            revokeKey(KeyRecord.KEY_ID.get(createdKey), senderKeyId);
+        }
+        return ResultCode.OK;
+    }
+}

@@ -1,0 +1,208 @@
+package com.lucerna.exchange.engine.trading;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
+
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.AccountState;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.IdempotencyRecord;
+import com.lucerna.exchange.engine.state.IdempotencyTable;
+import com.lucerna.exchange.engine.state.MemberRecord;
+import com.lucerna.exchange.engine.state.Owners;
+import com.lucerna.exchange.engine.state.RiskControlRecord;
+import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.market.InvalidParameterException;
+import com.lucerna.exchange.engine.trading.order.OrderRemover;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.InputBuffer;
+import com.lucerna.exchange.engine.trading.wire.WireFields;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TradingState;
+import com.lucerna.exchange.protocol.sbe.TransferDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The commands with which an owner manages its sub-accounts, keys and risk controls. */
+final class OwnerCommands {
+    private static final int MAX_SUB_ACCOUNTS = 64;
+
+    private final ExchangeState state;
+    private final Owners owners;
+    private final InputBuffer input;
+    private final Ledger ledger;
+    private final OrderRemover remover;
+    private final CommandResult result;
+    private final ApiKeys keys;
+
+    OwnerCommands(ExchangeState state, ExecutionContext context, ApiKeys keys) {
+        this.state = state;
+        this.keys = keys;
+        owners = state.owners;
+        input = context.input;
+        ledger = context.ledger;
+        remover = context.remover;
+        result = context.result;
+    }
+
+    /** Handles a well-formed command whose scope the session has. */
+    ResultCode executeCommand(long session, long message) {
+        int ownerId = SessionRecord.ACCOUNT_ID.get(session);
+        if (ownerId <= Limits.FEE_ACCOUNT_ID || owners.isSubAccount(ownerId)) {
+            return ResultCode.NOT_PERMITTED;
+        }
+        try {
+            return switch (WireFields.TEMPLATE_ID.get(message)) {
+                case CreateSubAccountDecoder.TEMPLATE_ID ->
+                    createSubAccount(ownerId, input.wrapDecoder(new CreateSubAccountDecoder(), message));
+                case CreateKeyDecoder.TEMPLATE_ID ->
+                    keys.createOwnedKey(session, input.wrapDecoder(new CreateKeyDecoder(), message), result);
+                case DeleteKeyDecoder.TEMPLATE_ID ->
+                    keys.revokeOwnedKey(
+                            session,
+                            input.wrapDecoder(new DeleteKeyDecoder(), message).keyId());
+                case TransferDecoder.TEMPLATE_ID -> transferCash(ownerId, message);
+                case SetTradingStateDecoder.TEMPLATE_ID ->
+                    setTradingState(ownerId, input.wrapDecoder(new SetTradingStateDecoder(), message));
+                case SetRiskLimitsDecoder.TEMPLATE_ID ->
+                    setRiskLimits(ownerId, input.wrapDecoder(new SetRiskLimitsDecoder(), message));
+                default -> ResultCode.MALFORMED;
+            };
+        } catch (InvalidParameterException exception) {
+            result.setInvalidFieldId(exception.fieldId);
+            return ResultCode.INVALID_PARAMETER;
+        }
+    }
+
+    private ResultCode createSubAccount(int ownerId, CreateSubAccountDecoder command) {
+        byte[] name = new byte[CreateSubAccountDecoder.nameLength()];
+        command.getName(name, 0);
+        checkField(
+                CreateSubAccountDecoder.nameId(),
+                new String(name, StandardCharsets.US_ASCII).matches("(?!owner\\x00)[A-Za-z][A-Za-z0-9_-]*\\x00*"));
+        long[] subAccounts = owners.listSubAccounts(ownerId).toArray();
+        for (long member : subAccounts) {
+            if (Arrays.equals(name, MemberRecord.NAME.get(member))) {
+                result.setValue(MemberRecord.ACCOUNT_ID.get(member));
+                return ResultCode.ALREADY_EXISTS;
+            }
+        }
+        int accountId =
+                command.minId() > state.accounts.getMaxAccountId() ? command.minId() : state.findNextAccountId();
+        if (subAccounts.length >= MAX_SUB_ACCOUNTS || !AccountState.isValidId(accountId)) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        long ownerAccount = state.accounts.getAccount(ownerId);
+        long account = state.accounts.claimAccount(accountId);
+        AccountRecord.MAX_OPEN_ORDERS.set(account, AccountRecord.MAX_OPEN_ORDERS.get(ownerAccount));
+        AccountRecord.REQUESTS_PER_SECOND.set(account, AccountRecord.REQUESTS_PER_SECOND.get(ownerAccount));
+        long member = owners.addMember(accountId, ownerId);
+        MemberRecord.NAME.set(member, name);
+        MemberRecord.CREATE_TIME_MS.set(member, state.getNowMs());
+        result.setValue(accountId);
+        return ResultCode.OK;
+    }
+
+    private ResultCode transferCash(int ownerId, long message) {
+        TransferDecoder command = input.wrapDecoder(new TransferDecoder(), message);
+        if (!owners.ownsAccount(ownerId, command.sourceAccountId())
+                || !owners.ownsAccount(ownerId, command.targetAccountId())) {
+            return ResultCode.UNKNOWN_ACCOUNT;
+        }
+        checkField(TransferDecoder.targetAccountIdId(), command.targetAccountId() != command.sourceAccountId());
+        int idLength = command.clientTransferIdLength();
+        checkField(
+                TransferDecoder.clientTransferIdId(), idLength == 0 || input.loadClientOrderId(message) != NO_RECORD);
+        long idHash = IdempotencyTable.hashRequest(WireFields.getTail(message) + Byte.BYTES, idLength);
+        long requestHash = IdempotencyTable.hashRequest(message, WireFields.ITEM_LENGTH.get(message));
+        long entry = state.idempotency.findTransfer(ownerId, idHash);
+        if (entry != NO_RECORD) {
+            result.setValue(IdempotencyRecord.TRANSFER_NUMBER.get(entry));
+            if (IdempotencyRecord.REQUEST_HASH.get(entry) != requestHash) {
+                return ResultCode.ALREADY_EXISTS;
+            }
+            result.setRetryFlag(Flag.YES);
+            return ResultCode.OK;
+        }
+        if (state.idempotency.isFull()) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        ResultCode code = ledger.transferCash(
+                state.accounts.getAccount(command.sourceAccountId()),
+                state.accounts.getAccount(command.targetAccountId()),
+                command.amount());
+        if (code == ResultCode.OK) {
+            long transferNumber = MemberRecord.TRANSFER_COUNT.add(owners.claimMember(ownerId), 1);
+            result.setValue(transferNumber);
+            if (idLength > 0) {
+                state.idempotency.addTransfer(ownerId, idHash, requestHash, transferNumber);
+            }
+        }
+        return code;
+    }
+
+    private ResultCode setTradingState(int ownerId, SetTradingStateDecoder command) {
+        ResultCode code = checkTarget(ownerId, command.level(), command.targetId());
+        if (code != ResultCode.OK) {
+            return code;
+        }
+        long control = owners.claimControl(command.level(), command.targetId());
+        if (command.stateRaw() > RiskControlRecord.STATE.get(control)) {
+            result.setValue(cancelOrders(command));
+        }
+        RiskControlRecord.STATE.set(control, command.stateRaw());
+        owners.releaseControl(control);
+        return ResultCode.OK;
+    }
+
+    /** A resting order does not name its key, so the state of a key cancels those of its whole account. */
+    private long cancelOrders(SetTradingStateDecoder command) {
+        boolean sparesStops = command.level() == RiskLevel.KEY || command.state() == TradingState.REDUCE_ONLY;
+        long orderCount = 0;
+        long member = owners.getMember(owners.getAccountId(command.level(), command.targetId()));
+        do {
+            orderCount += remover.voidOrders(
+                    MemberRecord.ACCOUNT_ID.get(member), 0, SideFilter.BOTH, OrderReason.RISK_CONTROL, sparesStops);
+            member = owners.findNextMember(member);
+        } while (command.level() == RiskLevel.OWNER && member != NO_RECORD);
+        return orderCount;
+    }
+
+    private ResultCode setRiskLimits(int ownerId, SetRiskLimitsDecoder command) {
+        ResultCode code = checkTarget(ownerId, command.level(), command.targetId());
+        if (code != ResultCode.OK) {
+            return code;
+        }
+        checkField(SetRiskLimitsDecoder.maxOrderNotionalId(), command.maxOrderNotional() >= 0);
+        checkField(SetRiskLimitsDecoder.maxPositionNotionalId(), command.maxPositionNotional() >= 0);
+        checkField(
+                SetRiskLimitsDecoder.preventsSelfTradesId(),
+                command.preventsSelfTrades() == Flag.NO || command.level() == RiskLevel.OWNER);
+        long control = owners.claimControl(command.level(), command.targetId());
+        RiskControlRecord.MAX_ORDER_NOTIONAL.set(control, command.maxOrderNotional());
+        RiskControlRecord.MAX_POSITION_NOTIONAL.set(control, command.maxPositionNotional());
+        RiskControlRecord.PREVENTS_SELF_TRADES.set(control, command.preventsSelfTradesRaw());
+        owners.releaseControl(control);
+        return ResultCode.OK;
+    }
+
+    /** A revoked key is a target too, because its stops can still fire. */
+    private ResultCode checkTarget(int ownerId, RiskLevel level, int targetId) {
+        if (level == RiskLevel.KEY) {
+            return owners.findOwnedKey(ownerId, targetId) == NO_RECORD ? ResultCode.UNKNOWN_KEY : ResultCode.OK;
+        }
+        boolean isOwned = level == RiskLevel.OWNER ? targetId == ownerId : owners.ownsAccount(ownerId, targetId);
+        return isOwned ? ResultCode.OK : ResultCode.UNKNOWN_ACCOUNT;
+    }
+}

@@ -1,0 +1,110 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.state.AccountState;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.MemberRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.Owners;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RiskControlRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
+import com.lucerna.exchange.protocol.sbe.TradingState;
+
+/** Checks an order against the risk controls of its owner, account and key, and the market's position limit for its owner. */
+public final class RiskChecks {
+    private final Owners owners;
+    private final AccountState accounts;
+    private final Table keys;
+    private final CommandResult result;
+    /** The key of the orders that are being checked, or 0 for a stop from before rules version 5. */
+    int keyId;
+
+    RiskChecks(ExchangeState state, CommandResult result) {
+        owners = state.owners;
+        accounts = state.accounts;
+        keys = state.sessions.keys;
+        this.result = result;
+    }
+
+    public void selectKey(int keyId) {
+        this.keyId = keyId;
+    }
+
+    /** Returns the first failure of an order that raises the open lots of its side by {@code addedLots}. That of a control has the control's level as the result's value. */
+    ResultCode checkOrder(OrderRequest request, long addedLots, long position, Market market) {
+        return owners.isMember(request.accountId)
+                ? checkMemberOrder(request, addedLots, position, market)
+                : ResultCode.OK;
+    }
+
+    private ResultCode checkMemberOrder(OrderRequest request, long addedLots, long position, Market market) {
+        long member = owners.getMember(request.accountId);
+        long owner = owners.getOwner(member);
+        int side = request.getSide();
+
+        boolean addsExposure = addedLots > 0
+                && !request.hasAttribute(OrderRecord.REDUCE_ONLY)
+                && PositionRecord.getOpenLots(position, side) + addedLots
+                        > Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
+        long accountLots = addsExposure ? getGrossLots(position, side) + addedLots : 0;
+        long ownerLots = addsExposure ? sumGrossLots(owner, market, side) + addedLots : 0;
+
+        ResultCode code = checkControl(RiskLevel.OWNER, owner, request, market, ownerLots);
+        if (code == ResultCode.OK) {
+            code = checkControl(RiskLevel.ACCOUNT, member, request, market, accountLots);
+        }
+        if (code == ResultCode.OK) {
+            code = checkControl(RiskLevel.KEY, keys.getRecord(keyId), request, market, accountLots);
+        }
+        boolean isOverMarketLimit =
+                ownerLots > Math.max(accountLots, MarketRecord.MAX_POSITION_LOTS.get(market.record));
+        return code == ResultCode.OK && isOverMarketLimit ? ResultCode.POSITION_LIMIT_EXCEEDED : code;
+    }
+
+    private ResultCode checkControl(RiskLevel level, long target, OrderRequest request, Market market, long grossLots) {
+        long control = owners.getControl(level, target);
+        ResultCode code;
+        if (RiskControlRecord.STATE.get(control) == TradingState.BLOCKED.value()) {
+            code = ResultCode.TRADING_BLOCKED;
+        } else if (request.hasAttribute(OrderRecord.REDUCE_ONLY)) {
+            return ResultCode.OK;
+        } else if (RiskControlRecord.STATE.get(control) == TradingState.REDUCE_ONLY.value()) {
+            code = ResultCode.REDUCE_ONLY_REQUIRED;
+        } else if (exceedsLimit(market, request.lots, RiskControlRecord.MAX_ORDER_NOTIONAL.get(control))) {
+            code = ResultCode.ORDER_NOTIONAL_LIMIT;
+        } else if (exceedsLimit(market, grossLots, RiskControlRecord.MAX_POSITION_NOTIONAL.get(control))) {
+            code = ResultCode.POSITION_NOTIONAL_LIMIT;
+        } else {
+            return ResultCode.OK;
+        }
+        result.setRiskLevel(level);
+        return code;
+    }
+
+    /** It divides, because the notional of the lots of all sub-accounts can exceed int64. */
+    private static boolean exceedsLimit(Market market, long lots, long maxNotional) {
+        return maxNotional != 0 && lots > maxNotional / market.getNotional(1, market.getMarkTicks());
+    }
+
+    private long sumGrossLots(long owner, Market market, int side) {
+        long grossLots = 0;
+        for (long member = owner; member != NO_RECORD; member = owners.findNextMember(member)) {
+            grossLots += getGrossLots(accounts.getPosition(MemberRecord.ACCOUNT_ID.get(member), market.id), side);
+        }
+        return grossLots;
+    }
+
+    /** An opposite position is not subtracted, so no fill raises the result. */
+    private static long getGrossLots(long position, int side) {
+        return Math.max(0, Sides.getSign(side) * PositionRecord.LOTS.get(position))
+                + PositionRecord.getOpenLots(position, side);
+    }
+}

@@ -1,0 +1,87 @@
+package com.lucerna.exchange.reference.driver;
+
+import static com.lucerna.exchange.reference.driver.EncodedMessage.encodeMessage;
+
+import com.lucerna.exchange.protocol.sbe.AssignFeeTierEncoder;
+import com.lucerna.exchange.protocol.sbe.CreateKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.CreateSubAccountEncoder;
+import com.lucerna.exchange.protocol.sbe.DeleteKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
+import com.lucerna.exchange.protocol.sbe.SetFeeTierEncoder;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsEncoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateEncoder;
+import com.lucerna.exchange.protocol.sbe.TradingState;
+import com.lucerna.exchange.protocol.sbe.TransferEncoder;
+
+/** Encodes the messages of sub-accounts, created keys, risk controls and fee tiers. */
+public final class OwnerCommands {
+    /** {@link ExchangeDriver#TRADER_SCOPES} with the risk and manage scopes. */
+    public static final int OWNER_SCOPES = 0b1101111;
+
+    public static final int READ_AND_TRADE_SCOPES = 0b11;
+    public static final EncodedMessage OWNER_QUERY = encodeMessage(new OwnerQueryEncoder(), _ -> {});
+
+    private OwnerCommands() {}
+
+    public static EncodedMessage encodeCreateSubAccount(String name, int minId) {
+        return encodeMessage(
+                new CreateSubAccountEncoder(), command -> command.name(name).minId(minId));
+    }
+
+    /** {@code scopes} holds the raw bits of the {@code Scopes} set. */
+    public static EncodedMessage encodeCreateKey(int accountId, int scopes, int minId) {
+        return encodeMessage(
+                new CreateKeyEncoder(),
+                command -> command.accountId(accountId)
+                        .minId(minId)
+                        .buffer()
+                        .putByte(command.scopes().offset(), (byte) scopes));
+    }
+
+    public static EncodedMessage encodeDeleteKey(int keyId) {
+        return encodeMessage(new DeleteKeyEncoder(), command -> command.keyId(keyId));
+    }
+
+    public static EncodedMessage encodeTransfer(int sourceId, int targetId, long amount, String clientId) {
+        return encodeMessage(
+                new TransferEncoder(),
+                command -> command.sourceAccountId(sourceId)
+                        .targetAccountId(targetId)
+                        .amount(amount)
+                        .clientTransferId(clientId));
+    }
+
+    public static EncodedMessage encodeTradingState(RiskLevel level, int targetId, TradingState state) {
+        return encodeMessage(
+                new SetTradingStateEncoder(),
+                command -> command.level(level).targetId(targetId).state(state));
+    }
+
+    public static EncodedMessage encodeRiskLimits(
+            RiskLevel level,
+            int targetId,
+            long maxOrderNotional,
+            long maxPositionNotional,
+            boolean preventsSelfTrades) {
+        return encodeMessage(
+                new SetRiskLimitsEncoder(),
+                command -> command.level(level)
+                        .targetId(targetId)
+                        .maxOrderNotional(maxOrderNotional)
+                        .maxPositionNotional(maxPositionNotional)
+                        .preventsSelfTrades(Inputs.convertToFlag(preventsSelfTrades)));
+    }
+
+    public static EncodedMessage encodeSetFeeTier(int feeTier, int makerFeePpm, int takerFeePpm) {
+        return encodeMessage(
+                new SetFeeTierEncoder(),
+                command -> command.feeTier(feeTier).makerFeePpm(makerFeePpm).takerFeePpm(takerFeePpm));
+    }
+
+    public static EncodedMessage encodeAssignFeeTier(int accountId, int feeTier) {
+        return encodeMessage(
+                new AssignFeeTierEncoder(),
+                command -> command.accountId(accountId).feeTier(feeTier));
+    }
+}

@@ -1,0 +1,181 @@
+package com.lucerna.exchange.reference.model;
+
+import static com.lucerna.exchange.reference.model.Rejection.checkField;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
+import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
+import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TradingState;
+import com.lucerna.exchange.protocol.sbe.TransferDecoder;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The commands of an owner. */
+final class OwnerRequests {
+    private final ExchangeState state;
+    private final Ownership ownership;
+    private final Ledger ledger;
+    private final OrderRegistry registry;
+    private final IdempotencyEntries idempotency;
+    private final Administration administration;
+    private final Map<Integer, Long> transferCounts = new TreeMap<>();
+
+    OwnerRequests(
+            ExchangeState state,
+            Ledger ledger,
+            OrderRegistry registry,
+            IdempotencyEntries idempotency,
+            Administration administration) {
+        this.state = state;
+        this.ledger = ledger;
+        this.registry = registry;
+        this.idempotency = idempotency;
+        this.administration = administration;
+        ownership = state.ownership;
+    }
+
+    private Account authorizeOwner(ExchangeState.Key key, boolean hasScope) {
+        require(
+                hasScope && key.account().id >= 2 && !ownership.subAccounts.containsKey(key.account().id),
+                ResultCode.NOT_PERMITTED);
+        return key.account();
+    }
+
+    private Account authorizeManager(ExchangeState.Key key) {
+        return authorizeOwner(key, ScopesDecoder.manage(key.scopes()));
+    }
+
+    private Account getOwnedAccount(Account owner, int accountId) {
+        require(ownership.getOwnerId(accountId) == owner.id, ResultCode.UNKNOWN_ACCOUNT);
+        return state.getAccount(accountId);
+    }
+
+    private ExchangeState.Key getOwnedKey(Account owner, int keyId) {
+        return Optional.ofNullable(state.keys.get(keyId))
+                .filter(key -> ownership.getOwnerId(key.account().id) == owner.id)
+                .orElseThrow(() -> new Rejection(ResultCode.UNKNOWN_KEY));
+    }
+
+    Outcome createSubAccount(ExchangeState.Key sender, CreateSubAccountDecoder command) {
+        Account owner = authorizeManager(sender);
+        byte[] nameBytes = new byte[CreateSubAccountDecoder.nameLength()];
+        command.getName(nameBytes, 0);
+        String name = new String(nameBytes, StandardCharsets.ISO_8859_1).replaceFirst("\\x00+\\z", "");
+        checkField(CreateSubAccountDecoder.nameId(), name.matches("\\p{Alpha}[\\w-]*") && !name.equals("owner"));
+        for (Ownership.SubAccount other : ownership.listSubAccounts(owner.id)) {
+            if (other.name().equals(name)) {
+                return Outcome.createFromCode(ResultCode.ALREADY_EXISTS, other.id());
+            }
+        }
+        require(
+                ownership.listSubAccounts(owner.id).size() < 64 && command.minId() <= state.getMaxId(),
+                ResultCode.LIMIT_EXCEEDED);
+        int accountId = Math.min(Math.max(command.minId(), state.accounts.lastKey() + 1), state.getMaxId());
+        while (state.accounts.containsKey(accountId)) {
+            accountId--;
+        }
+        Account account = state.ensureAccount(accountId);
+        account.maxOpenOrders = owner.maxOpenOrders;
+        account.requestsPerSecond = owner.requestsPerSecond;
+        ownership.subAccounts.put(accountId, new Ownership.SubAccount(accountId, owner.id, name, state.nowMs));
+        return Outcome.createFromCode(ResultCode.OK, accountId);
+    }
+
+    Outcome createKey(ExchangeState.Key sender, CreateKeyDecoder command) {
+        Account owner = authorizeManager(sender);
+        Account account = getOwnedAccount(owner, command.accountId());
+        ScopesDecoder scopes = command.scopes();
+        checkField(
+                CreateKeyDecoder.scopesId(),
+                !scopes.isEmpty()
+                        && (scopes.getRaw() | sender.scopes()) == sender.scopes()
+                        && !(scopes.withdraw() || scopes.oracle() || scopes.admin() || scopes.manage())
+                        && (!scopes.risk() || account.id == owner.id));
+        int keyId = Math.max(command.minId(), state.keys.lastKey() + 1);
+        require(
+                keyId <= state.getMaxId()
+                        && ownership.findCreatedKeys(owner.id).count() < 4_096
+                        && ownership
+                                        .findCreatedKeys(owner.id)
+                                        .filter(key -> !state.revokedKeyIds.contains(key.id()))
+                                        .count()
+                                < 256,
+                ResultCode.LIMIT_EXCEEDED);
+        state.keys.put(keyId, new ExchangeState.Key(keyId, account, (byte) scopes.getRaw()));
+        ownership.creatorKeyIds.put(keyId, sender.id());
+        return Outcome.createFromCode(ResultCode.OK, keyId);
+    }
+
+    Outcome deleteKey(ExchangeState.Key sender, int keyId) {
+        ExchangeState.Key key = getOwnedKey(authorizeManager(sender), keyId);
+        require((key.scopes() | sender.scopes()) == sender.scopes(), ResultCode.NOT_PERMITTED);
+        administration.revokeKey(sender.id(), keyId);
+        return Outcome.createFromCode(ResultCode.OK, 0);
+    }
+
+    Outcome transferCash(ExchangeState.Key sender, TransferDecoder command, EncodedMessage message) {
+        Account owner = authorizeManager(sender);
+        Account source = getOwnedAccount(owner, command.sourceAccountId());
+        Account target = getOwnedAccount(owner, command.targetAccountId());
+        checkField(TransferDecoder.targetAccountIdId(), source.id != target.id);
+        byte[] idBytes = new byte[command.clientTransferIdLength()];
+        command.getClientTransferId(idBytes, 0, idBytes.length);
+        var clientId = new String(idBytes, StandardCharsets.ISO_8859_1);
+        checkField(TransferDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
+        return idempotency.findTransfer(owner, clientId, message).orElseGet(() -> {
+            require(!idempotency.isFull(), ResultCode.LIMIT_EXCEEDED);
+            ledger.transferCash(source, target, command.amount());
+            long transferNumber = transferCounts.merge(owner.id, 1L, Long::sum);
+            if (!clientId.isEmpty()) {
+                idempotency.addTransfer(owner, clientId, message, transferNumber);
+            }
+            return Outcome.createFromCode(ResultCode.OK, transferNumber);
+        });
+    }
+
+    private Ownership.Target selectTarget(ExchangeState.Key sender, RiskLevel level, int targetId) {
+        Account owner = authorizeOwner(sender, ScopesDecoder.risk(sender.scopes()));
+        require(level != RiskLevel.OWNER || targetId == owner.id, ResultCode.UNKNOWN_ACCOUNT);
+        return new Ownership.Target(
+                level,
+                level == RiskLevel.KEY ? getOwnedKey(owner, targetId).id() : getOwnedAccount(owner, targetId).id);
+    }
+
+    Outcome setTradingState(ExchangeState.Key sender, SetTradingStateDecoder command) {
+        Ownership.Target target = selectTarget(sender, command.level(), command.targetId());
+        long orderCount = 0;
+        if (command.state().value() > ownership.getTradingState(target).value()) {
+            boolean cancelsStops = command.state() == TradingState.BLOCKED && target.level() != RiskLevel.KEY;
+            for (Account account : ownership.listAccounts(target)) {
+                orderCount += registry.voidOrders(account, 0, SideFilter.BOTH, OrderReason.RISK_CONTROL, !cancelsStops);
+            }
+        }
+        ownership.tradingStates.put(target, command.state());
+        return Outcome.createFromCode(ResultCode.OK, orderCount);
+    }
+
+    Outcome setRiskLimits(ExchangeState.Key sender, SetRiskLimitsDecoder command) {
+        Ownership.Target target = selectTarget(sender, command.level(), command.targetId());
+        checkField(SetRiskLimitsDecoder.maxOrderNotionalId(), command.maxOrderNotional() >= 0);
+        checkField(SetRiskLimitsDecoder.maxPositionNotionalId(), command.maxPositionNotional() >= 0);
+        checkField(
+                SetRiskLimitsDecoder.preventsSelfTradesId(),
+                target.level() == RiskLevel.OWNER || command.preventsSelfTrades() == Flag.NO);
+        ownership.limits.put(
+                target,
+                new Ownership.NotionalLimits(
+                        command.maxOrderNotional(), command.maxPositionNotional(), command.preventsSelfTrades()));
+        return Outcome.createFromCode(ResultCode.OK, 0);
+    }
+}

@@ -1,0 +1,254 @@
+package com.lucerna.exchange.reference;
+
+import static com.lucerna.exchange.reference.driver.OwnerCommands.OWNER_SCOPES;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.READ_AND_TRADE_SCOPES;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeAssignFeeTier;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeCreateKey;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeCreateSubAccount;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeDeleteKey;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeRiskLimits;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeSetFeeTier;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeTradingState;
+import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeTransfer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TradingState;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.Output;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sub-accounts, risk controls and fee tiers. A owns two sub-accounts with 1,000 each, whose keys have their ids. */
+final class OwnerScenarioTest extends ScenarioSupport {
+    private static final int MANAGER_KEY = 10;
+    private static final int FIRST = 11;
+    private static final int SECOND = 12;
+
+    @BeforeEach
+    void createOwner() {
+        createAmpleTraders(A, B);
+        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.OLDEST);
+        driver.administerExchange(Commands.encodeIssueKey(MANAGER_KEY, A, OWNER_SCOPES));
+        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.V5);
+        driver.logInKey(MANAGER_KEY, false);
+        for (int id : List.of(FIRST, SECOND)) {
+            assertThat(sendAsManager(encodeCreateSubAccount("bot" + id, FIRST)).value())
+                    .isEqualTo(id);
+            assertThat(sendAsManager(encodeCreateKey(id, READ_AND_TRADE_SCOPES, 0))
+                            .value())
+                    .isEqualTo(id);
+            assertThat(transferCash(A, id, convertToCash(1_000))).isEqualTo(ResultCode.OK);
+            driver.logInKey(id, false);
+        }
+    }
+
+    private ResultDecoder sendAsManager(EncodedMessage command) {
+        return driver.sendCommand(MANAGER_KEY, command);
+    }
+
+    private ResultCode transferCash(int sourceId, int targetId, long amount) {
+        return sendAsManager(encodeTransfer(sourceId, targetId, amount, "")).code();
+    }
+
+    @Test
+    void transfersOnlyWithdrawableCashWithinTheOwner() {
+        executeTrade(FIRST, B, 60, 100);
+        assertThat(transferCash(FIRST, SECOND, convertToCash(400) + 1)).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        assertThat(transferCash(FIRST, B, 1)).isEqualTo(ResultCode.UNKNOWN_ACCOUNT);
+        assertThat(transferCash(B, FIRST, 1)).isEqualTo(ResultCode.UNKNOWN_ACCOUNT);
+        assertThat(transferCash(SECOND, FIRST, -1)).isEqualTo(ResultCode.INVALID_AMOUNT);
+        assertThat(driver.sendCommand(A, encodeTransfer(FIRST, A, 1, "")).code())
+                .isEqualTo(ResultCode.NOT_PERMITTED);
+        assertThat(transferCash(FIRST, SECOND, convertToCash(400))).isEqualTo(ResultCode.OK);
+        assertThat(getCash(SECOND)).isEqualTo(convertToCash(1_400));
+        assertThat(driver.queryAccount(SECOND).depositedTotal()).isZero();
+    }
+
+    @Test
+    void movesNothingForARepeatedClientIdUntilItExpires() {
+        long number = sendAsManager(encodeTransfer(A, FIRST, 5, "t")).value();
+        ResultDecoder repeat = sendAsManager(encodeTransfer(A, FIRST, 5, "t"));
+        assertThat(List.<Object>of(repeat.code(), repeat.isRetry(), repeat.value()))
+                .containsExactly(ResultCode.OK, Flag.YES, number);
+        assertThat(sendAsManager(encodeTransfer(A, FIRST, 6, "t")).code()).isEqualTo(ResultCode.ALREADY_EXISTS);
+        assertThat(getCash(FIRST)).isEqualTo(convertToCash(1_000) + 5);
+        IntStream.range(0, 600).forEach(_ -> driver.advanceTime(1_000));
+        assertThat(sendAsManager(encodeTransfer(A, FIRST, 6, "t")).value()).isEqualTo(number + 1);
+    }
+
+    @Test
+    void keepsAHeldGainForTheHaircut() {
+        executeTrade(FIRST, SECOND, 100, 100);
+        // One batch, so that the transfers precede the scan. The long closes at 150, and realizes 5,000.
+        List<Output> outputs = driver.executeInputs(
+                driver.encodeNextRequests(ORACLE, List.of(Commands.encodePriceReport(Map.of(1, convertToTicks(150))))),
+                driver.encodeNextRequests(
+                        B, List.of(createOrder(Side.BUY, 100, 150).encodeCommand())),
+                driver.encodeNextRequests(
+                        FIRST, List.of(createOrder(Side.SELL, 100, 150).encodeCommand())),
+                driver.encodeNextRequests(
+                        MANAGER_KEY,
+                        List.of(
+                                encodeTransfer(FIRST, A, convertToCash(1_000), ""),
+                                encodeTransfer(FIRST, A, 1, ""),
+                                encodeTransfer(SECOND, A, 1, ""))));
+        assertThat(Output.selectMessages(outputs, ResultDecoder.class))
+                .extracting(ResultDecoder::code)
+                .endsWith(ResultCode.OK, ResultCode.INSUFFICIENT_FUNDS, ResultCode.INSUFFICIENT_FUNDS);
+        driver.drainPendingWork();
+        assertThat(List.of(getCash(FIRST), getCash(SECOND))).containsExactly(convertToCash(1_000), 0L);
+    }
+
+    @Test
+    void liquidatesOneSubAccountWithoutTouchingTheOthers() {
+        sendAsManager(encodeRiskLimits(RiskLevel.OWNER, A, 0, 0, /* preventsSelfTrades= */ true));
+        executeTrade(FIRST, B, 100, 100);
+        placeOrder(SECOND, Side.BUY, 1, 50);
+        reportPrice(1, 85);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(FIRST)).isZero();
+        assertThat(List.of(getCash(SECOND), getCash(A)))
+                .containsExactly(convertToCash(1_000), convertToCash(AMPLE_CASH - 2_000.0));
+        assertThat(describeBook()).isEqualTo("1@50 |");
+    }
+
+    @Test
+    void preventsTradesWithinTheOwnerOnRequest() {
+        executeTrade(FIRST, SECOND, 1, 100);
+        sendAsManager(encodeRiskLimits(RiskLevel.OWNER, A, 0, 0, /* preventsSelfTrades= */ true));
+        placeOrder(SECOND, Side.SELL, 1, 100);
+        assertThat(placeOrder(A, Side.BUY, 1, 100, order -> order.timeInForce = TimeInForce.FOK)
+                        .code())
+                .isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(FIRST, Side.BUY, 1, 100).filledLots()).isZero();
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.SELF_TRADE);
+    }
+
+    @Test
+    void appliesPositionLimitsToTheOwner() {
+        parameters.maxOrderLots = 10;
+        parameters.maxPositionLots = 10;
+        applyParameters();
+        executeTrade(FIRST, B, 4, 100);
+        placeOrder(A, Side.BUY, 3, 99);
+        assertThat(placeOrder(SECOND, Side.BUY, 4, 99).code()).isEqualTo(ResultCode.POSITION_LIMIT_EXCEEDED);
+        sendAsManager(encodeRiskLimits(RiskLevel.OWNER, A, 0, convertToCash(900), false));
+        assertThat(placeOrder(SECOND, Side.BUY, 3, 99).code()).isEqualTo(ResultCode.POSITION_NOTIONAL_LIMIT);
+        long orderId = placeOrder(SECOND, Side.BUY, 2, 99).orderId();
+        assertThat(driver.sendCommand(SECOND, Commands.encodeAmend(orderId, "", 3, 0))
+                        .code())
+                .isEqualTo(ResultCode.POSITION_NOTIONAL_LIMIT);
+        sendAsManager(encodeRiskLimits(RiskLevel.KEY, FIRST, convertToCash(300), 1, false));
+        assertThat(placeOrder(FIRST, Side.SELL, 4, 101).code()).isEqualTo(ResultCode.ORDER_NOTIONAL_LIMIT);
+        assertThat(placeOrder(FIRST, Side.SELL, 3, 101).code())
+                .as("an order that only closes")
+                .isEqualTo(ResultCode.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OWNER, 2, 3", "ACCOUNT, 11, 2", "KEY, 11, 1"})
+    void blocksUntilARiskKeyUnblocks(RiskLevel level, int targetId, int expectedCancelCount) {
+        executeTrade(FIRST, B, 5, 100);
+        placeSellStop(FIRST, 5, 98);
+        placeOrder(FIRST, Side.BUY, 1, 96);
+        placeOrder(SECOND, Side.BUY, 1, 96);
+        placeOrder(B, Side.BUY, 5, 97);
+        assertThat(sendAsManager(encodeTradingState(level, targetId, TradingState.BLOCKED))
+                        .value())
+                .isEqualTo(expectedCancelCount);
+        for (int keyId : List.of(A, FIRST)) {
+            assertThat(driver.sendCommand(keyId, encodeTradingState(level, targetId, TradingState.ACTIVE))
+                            .code())
+                    .isEqualTo(ResultCode.NOT_PERMITTED);
+        }
+        ResultDecoder rejection = placeOrder(FIRST, Side.SELL, 1, 101, order -> order.isReduceOnly = true);
+        assertThat(rejection.code()).isEqualTo(ResultCode.TRADING_BLOCKED);
+        assertThat(rejection.value()).isEqualTo(level.value());
+        reportPrice(1, 97);
+        driver.drainPendingWork();
+        assertThat(takeCancelReasons()).containsOnly(OrderReason.RISK_CONTROL);
+        assertThat(getPositionLots(FIRST)).isEqualTo(5);
+        assertThat(driver.queryAccount(FIRST).openOrderCount()).isZero();
+        sendAsManager(encodeTradingState(level, targetId, TradingState.ACTIVE));
+        assertThat(placeOrder(FIRST, Side.BUY, 1, 96).code()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void keepsAStopLossInTheReduceOnlyState() {
+        executeTrade(FIRST, B, 5, 100);
+        placeSellStop(FIRST, 5, 98);
+        placeOrder(FIRST, Side.BUY, 1, 96);
+        placeOrder(B, Side.BUY, 5, 97);
+        assertThat(sendAsManager(encodeTradingState(RiskLevel.OWNER, A, TradingState.REDUCE_ONLY))
+                        .value())
+                .isOne();
+        assertThat(placeOrder(FIRST, Side.BUY, 1, 96).code()).isEqualTo(ResultCode.REDUCE_ONLY_REQUIRED);
+        reportPrice(1, 97);
+        assertThat(getPositionLots(FIRST)).isZero();
+    }
+
+    @Test
+    void limitsWhatAnOwnerCreates() {
+        assertThat(sendCommands(MANAGER_KEY, 63, index -> encodeCreateSubAccount("s" + index, 0))
+                        .indexOf(ResultCode.LIMIT_EXCEEDED))
+                .isEqualTo(62);
+        assertThat(sendCommands(MANAGER_KEY, 255, _ -> encodeCreateKey(A, 1, 0)).indexOf(ResultCode.LIMIT_EXCEEDED))
+                .isEqualTo(254);
+        assertThat(sendCommands(MANAGER_KEY, 5, index -> encodeCreateKey(FIRST, 4 << index, 0)))
+                .containsOnly(ResultCode.INVALID_PARAMETER);
+        assertThat(sendAsManager(encodeDeleteKey(B)).code()).isEqualTo(ResultCode.UNKNOWN_KEY);
+        assertThat(sendAsManager(encodeDeleteKey(FIRST)).code()).isEqualTo(ResultCode.OK);
+        assertThat(sendAsManager(encodeCreateKey(A, 1, 0)).code()).isEqualTo(ResultCode.OK);
+        assertThatThrownBy(() -> driver.administerExchange(Commands.encodeSetAccount(FIRST, 0, 0)))
+                .hasMessageContaining("ALREADY_EXISTS");
+    }
+
+    @Test
+    void revokesCreatedKeysWithTheirCreator() {
+        driver.administerExchange(Commands.encodeRevokeKey(MANAGER_KEY));
+        assertThat(driver.logInKey(SECOND, false).status()).isEqualTo(LoginStatus.UNKNOWN_KEY);
+        assertThat(driver.logInKey(A, false).status()).isEqualTo(LoginStatus.ACCEPTED);
+    }
+
+    /** The maker's tier has -30 and 300 ppm, and the taker's 0 and 40. A fee of 1 ppm is 100 cash units. */
+    @ParameterizedTest
+    @CsvSource({"100, 500, -30, 40", "0, 0, 0, 0", "0, 20, -20, 20", "-100, 500, -100, 100"})
+    void paysNoRebateBeyondTheTakerFee(int marketMakerPpm, int marketTakerPpm, long makerPpm, long takerPpm) {
+        parameters.makerFeePpm = marketMakerPpm;
+        parameters.takerFeePpm = marketTakerPpm;
+        applyParameters();
+        driver.administerExchange(
+                encodeSetFeeTier(1, -30, 300),
+                encodeSetFeeTier(2, 0, 40),
+                encodeAssignFeeTier(A, 1),
+                encodeAssignFeeTier(B, 2));
+        executeTrade(B, FIRST, 1, 100);
+        assertThat(takeMessages(FillEventDecoder.class))
+                .extracting(FillEventDecoder::fee)
+                .containsExactly(100 * makerPpm, 100 * takerPpm);
+        for (EncodedMessage command : List.of(
+                encodeSetFeeTier(1, -41, 300),
+                encodeSetFeeTier(3, 0, 29),
+                encodeAssignFeeTier(FIRST, 1),
+                encodeAssignFeeTier(A, 3))) {
+            assertThatThrownBy(() -> driver.administerExchange(command)).hasMessageContaining("INVALID_PARAMETER");
+        }
+    }
+}
