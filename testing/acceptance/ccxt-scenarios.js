@@ -164,6 +164,20 @@ test("cancels by the dead-man switch", async () => {
   await waitUntil("the order is cancelled", async () => (await listOpenPrices(maker)).length === 0, 60_000);
 });
 
+test("spares stops in a mass cancel and a dead-man switch on request", async () => {
+  const stop = await maker.createOrder(SYMBOL, "market", "sell", 1, undefined, { stopLossPrice: 90 });
+  const listOpenIds = async () => (await maker.fetchOpenOrders(SYMBOL)).map((order) => order.id);
+  const first = await maker.createOrder(SYMBOL, "limit", "buy", 1, 96);
+  await maker.cancelAllOrders(SYMBOL, { spareStops: true });
+  assert.ok(!(await listOpenIds()).includes(first.id));
+  const second = await maker.createOrder(SYMBOL, "limit", "buy", 1, 96);
+  await maker.fapiPrivatePostCountdownCancelAll({ symbol: "BTCUSDT", countdownTime: 200, spareStops: true });
+  await waitUntil("the order is cancelled", async () => !(await listOpenIds()).includes(second.id), 60_000);
+  const [listed] = await maker.fetchOpenOrders(SYMBOL, undefined, undefined, { trigger: true });
+  assert.equal(listed.id, stop.id);
+  await maker.cancelAllOrders(SYMBOL);
+});
+
 test("names each mistake and changes nothing", async () => {
   const order = { symbol: "BTCUSDT", side: "BUY", type: "LIMIT", quantity: "1", price: "99" };
   await assert.rejects(

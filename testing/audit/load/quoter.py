@@ -1,4 +1,4 @@
-"""A trader that sends mass quotes. They are too far from the price to trade, so each result follows from those before."""
+"""A trader whose quotes are too far from the price to trade, so that each result follows from those before."""
 
 from audit.client import protocol
 from audit.client.protocol import Result, Template

@@ -1,0 +1,71 @@
+# Mass quotes, protection and cancel scopes
+
+## Problem
+
+A maker with 20 levels a side in 30 markets needed 1,230 commands for a requote, against a limit of 1,000 a second. One taker batch
+filled 600 of its 600 asks. One strategy's disconnect cancelled another's stop.
+
+## Cancelling a subset of orders
+
+A mass cancel voids all orders of a position's side up to an order id, in O(log n). Protection, a session's disconnect and a cancel
+that spares stops each need a subset. Only the chosen options were built; the other figures are estimates.
+
+| Option | Cost | Outcome |
+| --- | --- | --- |
+| Remove the orders at once | 140 bytes of events each: 170 MB in one batch when 1,000 makers lose a gateway | Rejected |
+| Mark each order, and remove in slices | About 0.3 µs each, so one taker order could stall matching for 20 ms | Rejected |
+| A session id in every order | The order record's two cache lines are full | Rejected |
+| An owner in the extension record, and a generation or an order id in the owner | O(log n) to fire. An ordinary order pays one bit test. Margin is free only after the removal, as with an expiry | Chosen for groups and sessions |
+| Visit the stops to spare them | 100,000 stops at 2,000 cancels a second would occupy the engine | Rejected |
+| Sums of the stops of each side | O(log n), and two tree operations for each stop | Chosen for stops |
+
+A group belongs to the account and not to a session, so that another key can read and reset it without ending the bot's connection.
+
+## The events of a requote
+
+Each changed quote has an `OrderEvent` and a `BookEvent`, and a quote without a fill moves under its order id. So archives, streams
+and older clients need no change. One event for a whole ladder would save about 60% of the output, but every consumer of an account's
+stream would have to rebuild orders from it. It was not built.
+
+## Measurements
+
+A requote replaces 40 quotes. As single commands it is a mass cancel and 40 orders with client order ids. The cluster ran
+`quoting.toml`, 1,500 requotes a second, and its figures are less those of a run without the quoter. Each range covers three
+alternating runs on 32 cores with a load average of 54 to 132.
+
+| Figure | Single commands | Mass quote, 40 change | Mass quote, 4 change |
+| --- | --- | --- | --- |
+| Engine time, µs | 39.3-44.7 | 7.3-8.9 | 4.1-4.7 |
+| Input, bytes | 1,727 | 375 | 375 |
+| Output, bytes | 15,524 | 5,604 | 636 |
+| Sent by operators and gateways, MB/s | 64.8-65.9 | 24.1-24.8 | 4.8-6.1 |
+| CPU of operators and gateways, cores | 0.83-1.63 | 0.44-0.76 | 0.36-0.89 |
+| The other clients' p99, ms (5.7-22.4 without the quoter) | 5.2-10.4 | 6.7-11.5 | 3.6-8.0 |
+
+The goal was a third of the bytes and of the cluster's CPU time. The bytes are 0.37 if every quote changes, and 0.08 if a tenth do. The
+CPU time is 0.47-0.53, and was 0.81 in one earlier run. It does not fall when fewer quotes change, so it is probably the cost of
+replicating and syncing one more log entry, which both forms pay. The p99 shows only the machine's noise.
+
+For ordinary orders, `benchmark engine` with 2 million orders and batches of 20 ran 1.50-2.15 million commands a second before the
+change (median 1.78) and 1.68-2.39 million after it (median 1.93). That cannot resolve a difference of a few percent.
+
+## Protection across markets in parallel windows
+
+A parallel engine would run each market's commands on its own thread within a window, with the results of serial execution. A
+group's sums are the only state that its markets share, and they affect a result only when the protection fires. So it fits the scheme
+that certifies an account's margin for a window:
+
+1. A fill appends its notional to the deltas of its account, and the phase that settles accounts adds them up in log order.
+2. Planning certifies a group if its headroom to both limits exceeds what the window can fill. That is at most the notional of the
+   window's orders that can take, and at most that of the group's quotes.
+3. A fill of any other group waits for all earlier commands, and so do a later match against its quotes and its later mass quotes. If
+   the protection fires, the window ends after that command, because removals are pending.
+
+A group's window runs on steady time, which is known before execution. A mass quote names one market and never trades. Its count of
+quotes becomes a delta, and the index of owned orders must be split by shard. A tight limit leaves a group uncertified in most
+windows; nobody has measured how often.
+
+## Wrong guesses
+
+- Listing a ladder with one tree search for each quote took 6 of the 10.7 µs of a requote. One traversal replaced it.
+- The audit's first model of a ladder ignored that a new disconnect scope replaces quotes instead of moving them.
