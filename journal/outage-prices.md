@@ -53,7 +53,12 @@ A model that did not write the change tested it.
 | --- | --- |
 | After an outage of 6 s an old index was still fresh. A hedged account had 5,000 at the mixed marks and 2,000 at the true ones. It lost 2,400 to an accomplice, and the fund paid 400 | An outage makes earlier reports stale, so short and long outages now have one rule. A leveraged resting order that is hit before the next report is cancelled |
 | Cancel-only mode, which the runbook recommends, froze the marks between two reports. After the grace period a counterparty paid a haircut of 1,000, although every source had reported | An outdated mark follows the index until it is current. A halt still freezes it, since the administrator may distrust the index |
-| With ten stops in each market, `ReportOrderPropertyTest` fails: the order of reports decides which stop reaches the book first | None; the manual states it. Letting all stops wait for all markets was tried. It lets one halted market delay every stop by 30 s, and the test still failed, at seed 5 |
+| With ten stops in each market, `ReportOrderPropertyTest` fails: the order of reports decides which stop reaches the book first | All triggers pause, as below |
+
+A first attempt deferred every due stop until all markets had reported, and still failed at seed 5. A deferral is state: deferred stops fire by (round, order id) and due ones
+by price, so the order of reports still showed. A pause changes no state. It also covers markets that have stops but no open interest, and the scan waits with it, since it uses the same books.
+With ten stops of both sides in each market the test passes 150 seeds. The cost is that a source that does not return delays every stop until the grace period ends.
+No report can move a halted market's mark, so that market delays only its holders' stops.
 
 On real processes with the first two fixes, a hedged account went through eight outages, each with a fall of 7% and 2 s between the two markets' reports. Operators, a majority and the gateways
 were paused, the gateways were cut off, a majority, the gateways, and all operators and gateways were killed, and the last outage ended in cancel-only mode. No position or total equity changed.
