@@ -25,6 +25,7 @@ def _parse_arguments() -> argparse.Namespace:
     add_option("--faults", type=int, default=8, help="the minimum for all clusters together (default: 8)")
     add_option("--clusters", type=int, default=1, help="clusters in parallel, about 8 cores each (default: 1)")
     add_option("--operators", type=int, choices=(3, 4, 5), help="default: 3 for an odd seed, 5 for an even one")
+    add_option("--site-rtt-ms", type=int, default=0, help="run three sites with this round trip (default: no sites)")
     add_option("--rate", type=int, default=1000, help="requests a second for each cluster (default: 1000)")
     add_option("--scenario", action="append", choices=SCENARIO_WEIGHTS, help="only this scenario; repeatable")
     add_option("--timing", action="store_true", help="also check the time limits of P8 to P10, on an idle machine")
@@ -35,7 +36,12 @@ def _parse_arguments() -> argparse.Namespace:
         metavar="TEXT",
         help="run each fault at each step of a handoff instead, or the cases whose name contains TEXT",
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    has_sites = arguments.site_rtt_ms > 0
+    if arguments.site_rtt_ms < 0 or (not has_sites and "lose_site" in (arguments.scenario or [])):
+        parser.error(f"--site-rtt-ms={arguments.site_rtt_ms} must be positive for a run with sites")
+    arguments.scenario = arguments.scenario or [name for name in SCENARIO_WEIGHTS if has_sites or name != "lose_site"]
+    return arguments
 
 
 def _format_counts(counts: Counter[str]) -> str:
@@ -65,7 +71,8 @@ def run_audit() -> int:
             seed=seed,
             operator_count=arguments.operators or (3 if seed % 2 else 5),
             fault_count=-(-arguments.faults // arguments.clusters),
-            scenario_names=arguments.scenario or list(SCENARIO_WEIGHTS),
+            scenario_names=arguments.scenario,
+            site_round_trip_ms=arguments.site_rtt_ms,
             requests_per_second=arguments.rate,
             checks_timing=arguments.timing,
             handoff_cases=cases,

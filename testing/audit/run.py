@@ -35,6 +35,7 @@ class RunOptions:
     work_directory: Path
     seed: int
     operator_count: int
+    site_round_trip_ms: int
     fault_count: int
     scenario_names: list[str]
     requests_per_second: int
@@ -128,7 +129,7 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
 async def _audit_cluster(options: RunOptions, history: History) -> None:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    deployment = Deployment(options.release, options.work_directory, options.operator_count)
+    deployment = Deployment(options.release, options.work_directory, options.operator_count, options.site_round_trip_ms)
     # Seeds 3 and 4 of every four, so with 3 and with 5 operators. The matrix aims at scheduled epoch ends.
     if (options.seed - 1) % 4 >= 2 and not options.handoff_cases:
         deployment.enable_early_checkpoints()

@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import itertools
 import os
 import socket
 import ssl
@@ -17,7 +18,8 @@ from audit.cluster.release import Release
 from audit.cluster.server import Server
 
 EPOCH_S = 2
-GATEWAY_COUNT = 2
+_GATEWAY_COUNT = 2
+_SITE_COUNT = 3
 SHARDS_PER_GATEWAY = 2
 MAX_GENERATION = 4
 
@@ -70,7 +72,9 @@ def format_hosts(count: int) -> str:
 
 
 class Deployment:
-    def __init__(self, release: Release, work_directory: Path, operator_count: int) -> None:
+    def __init__(self, release: Release, work_directory: Path, operator_count: int, site_round_trip_ms: int) -> None:
+        """With site_round_trip_ms=0 there are no sites."""
+        self._site_round_trip_ms = site_round_trip_ms
         self._release = release
         self._work_directory = work_directory
         self.directory = work_directory / "exchange"
@@ -97,7 +101,7 @@ class Deployment:
         # The operators of each running generation. `upgrade start` continues with consecutive ports.
         self.clusters: dict[int, list[Server]] = {}
         self.generation = 1
-        first_port = self.add_cluster(1)[0].ports[0]
+        first_port = self._create_operators(1)[0].ports[0]
         port_count = MAX_GENERATION * _MAX_OPERATOR_COUNT * _PORTS_PER_OPERATOR + _ARCHIVE_PORT_COUNT
         remote_ports = [*self.registry_ports, *range(first_port, first_port + port_count)]
         self.gateways = [
@@ -114,6 +118,17 @@ class Deployment:
         self.archive = self._create_server(
             "archive-0", ["archive"], [archive["port"]], archive["status_port"], remote_ports
         )
+        self._delay_site_links()
+
+    def list_sites(self) -> list[list[Server]]:
+        groups = [self.registries, self.gateways, [self.archive], *self.clusters.values()]
+        return [[server for group in groups for server in group[index::_SITE_COUNT]] for index in range(_SITE_COUNT)]
+
+    def _delay_site_links(self) -> None:
+        if self._site_round_trip_ms:
+            for senders, receivers in itertools.permutations(self.list_sites(), 2):
+                directions = _list_directions(itertools.product(senders, receivers))
+                self._relay.add_delays(directions, self._site_round_trip_ms / 2000)
 
     def enable_early_checkpoints(self) -> None:
         """Takes effect in the operators that start from now on."""
@@ -141,7 +156,7 @@ class Deployment:
             "--base-port": self._reservation.getsockname()[1] + 1 - _PORT_BLOCKS.step,
             "--epoch-s": EPOCH_S,
             "--operators": format_hosts(operator_count),
-            "--gateways": format_hosts(GATEWAY_COUNT),
+            "--gateways": format_hosts(_SITE_COUNT if self._site_round_trip_ms else _GATEWAY_COUNT),
             "--registry": format_hosts(3),
             "--shards": SHARDS_PER_GATEWAY,
         }
@@ -195,6 +210,11 @@ class Deployment:
 
     def add_cluster(self, generation: int) -> list[Server]:
         """Adds the operators of an existing cluster file, without starting them."""
+        operators = self._create_operators(generation)
+        self._delay_site_links()
+        return operators
+
+    def _create_operators(self, generation: int) -> list[Server]:
         members = self.read_toml(f"cluster-{generation}.toml")["operators"]
         ports = [[member[f"{kind}_port"] for kind in ("peer", "order", "feed", "snapshot")] for member in members]
         earlier_ports = [server.ports for server in self.clusters.get(generation - 1, [])]

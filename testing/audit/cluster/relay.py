@@ -6,7 +6,8 @@ import random
 import select
 import socket
 import time
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 
 # The name of the connecting server, and the port that it connects to.
@@ -15,6 +16,8 @@ Route = tuple[str, int]
 Direction = tuple[Route, bool]
 
 _CAP_INTERVAL_S = 0.005
+_DELAY_INTERVAL_S = 0.001
+_MAX_DELAYED_CHUNK_COUNT = 1024
 
 
 @dataclass
@@ -32,6 +35,8 @@ class _Stream:
     destination: socket.socket
     direction: Direction
     unsent: bytes = b""
+    # The due time and the data of each chunk. Empty data is the end of the stream.
+    delayed_chunks: deque[tuple[float, bytes]] = field(default_factory=deque)
 
 
 class _RelayLoop:
@@ -44,13 +49,19 @@ class _RelayLoop:
         self._streams: dict[int, _Stream] = {}
         self._blocked: set[Direction] = set()
         self._caps: dict[str, _Cap] = {}
+        self._delays_s: dict[Direction, float] = {}
 
     def run_loop(self) -> None:
         self._poller.register(self._pipe, select.EPOLLIN)
         while True:
             for cap in self._caps.values():
                 self._forward_capped_data(cap)
-            for descriptor, events in self._poller.poll(_CAP_INTERVAL_S if self._caps else None):
+            for delayed_stream in (
+                [stream for stream in self._streams.values() if stream.delayed_chunks] if self._delays_s else []
+            ):
+                self._forward_data(delayed_stream)
+            timeout_s = _DELAY_INTERVAL_S if self._delays_s else _CAP_INTERVAL_S if self._caps else None
+            for descriptor, events in self._poller.poll(timeout_s):
                 if descriptor == self._pipe.fileno():
                     self._handle_command()
                 elif descriptor in self._listeners:
@@ -64,6 +75,9 @@ class _RelayLoop:
         match self._pipe.recv():
             case ("listen", routes):
                 self._pipe.send([self._open_listener(route) for route in routes])
+            case ("delay", delays_s):
+                self._delays_s |= delays_s
+                self._pipe.send(None)
             case ("cap", name, directions, bytes_per_second):
                 self._caps.pop(name, None)
                 if bytes_per_second:
@@ -120,7 +134,7 @@ class _RelayLoop:
             return byte_count
         try:
             while True:
-                stream.unsent = stream.unsent or stream.source.recv(1 << 16)
+                stream.unsent = stream.unsent or self._receive_chunk(stream)
                 if not stream.unsent:
                     break
                 sent_count = stream.destination.send(stream.unsent)
@@ -131,6 +145,18 @@ class _RelayLoop:
             pass
         self._close_stream(stream)
         return byte_count
+
+    def _receive_chunk(self, stream: _Stream) -> bytes:
+        """Raises BlockingIOError unless a chunk has arrived and its delay has passed."""
+        delay_s, chunks = self._delays_s.get(stream.direction), stream.delayed_chunks
+        if not delay_s:
+            return stream.source.recv(1 << 16)
+        with contextlib.suppress(BlockingIOError):
+            while len(chunks) < _MAX_DELAYED_CHUNK_COUNT and (not chunks or chunks[-1][1]):
+                chunks.append((time.monotonic() + delay_s, stream.source.recv(1 << 16)))
+        if not chunks or chunks[0][0] > time.monotonic():
+            raise BlockingIOError
+        return chunks.popleft()[1]
 
     def _close_stream(self, stream: _Stream) -> None:
         for endpoint in (stream.source, stream.destination):
@@ -159,6 +185,10 @@ class Relay:
     def set_blocked(self, blocked: set[Direction], should_reset: bool) -> None:
         """With should_reset, connections that become unblocked are closed and lose their data in flight."""
         self._pipe.send(("block", blocked, should_reset))
+        self._pipe.recv()
+
+    def add_delays(self, directions: set[Direction], delay_s: float) -> None:
+        self._pipe.send(("delay", dict.fromkeys(directions, delay_s)))
         self._pipe.recv()
 
     def set_cap(self, name: str, directions: set[Direction], bytes_per_second: int) -> None:

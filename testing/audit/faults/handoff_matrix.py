@@ -12,7 +12,7 @@ from typing import get_args
 from audit.client.connection import Connection
 from audit.client.https import Json, request_json
 from audit.client.protocol import LoginStatus
-from audit.cluster.deployment import GATEWAY_COUNT, MAX_GENERATION, SHARDS_PER_GATEWAY
+from audit.cluster.deployment import MAX_GENERATION, SHARDS_PER_GATEWAY
 from audit.cluster.server import Server
 from audit.context import Context, StuckError
 from audit.faults.handoff_breakpoints import Breakpoint, Step, create_breakpoint
@@ -80,8 +80,8 @@ def split_handoff_cases(pattern: str) -> list[list[HandoffCase]]:
     return [cases[index : index + group_size] for index in range(0, len(cases), group_size)]
 
 
-def _is_retired_and_connected(status: Json) -> bool:
-    return (status.get("role"), status.get("connectedShardCount")) == ("RETIRED", GATEWAY_COUNT * SHARDS_PER_GATEWAY)
+def _is_retired_and_connected(status: Json, gateway_count: int) -> bool:
+    return (status.get("role"), status.get("connectedShardCount")) == ("RETIRED", gateway_count * SHARDS_PER_GATEWAY)
 
 
 class HandoffMatrix:
@@ -232,7 +232,9 @@ class HandoffMatrix:
                 pass
             async with self._context.require_completion("P6", "a retired cluster that gateways reach"):
                 for server in blue:
-                    while not _is_retired_and_connected(await server.fetch_status()):
+                    while not _is_retired_and_connected(
+                        await server.fetch_status(), len(self._context.deployment.gateways)
+                    ):
                         await asyncio.sleep(0.1)
             with contextlib.closing(await self._open_gateway()) as connection:
                 reply = await connection.log_in(GUARD_ACCOUNT, self._deployment.derive_api_secret(GUARD_ACCOUNT), 0)

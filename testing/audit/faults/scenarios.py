@@ -8,7 +8,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 
 from audit.client.registry import Registry
-from audit.cluster.deployment import EPOCH_S, GATEWAY_COUNT, SHARDS_PER_GATEWAY
+from audit.cluster.deployment import EPOCH_S, SHARDS_PER_GATEWAY
 from audit.cluster.server import Server
 from audit.context import Context
 from audit.faults.primitives import Fault, Injector, list_links
@@ -20,6 +20,8 @@ _LEADERSHIP_TRANSFER_GAP_LIMIT_S = 0.5
 _LEADERSHIP_TRANSFER_LIMIT_S = 2.0
 
 _MAX_REGISTRY_GAP_S = 5
+# Covers a failover and the exclusion of a silent gateway from the witnesses.
+_EXCLUSION_DELAY_S = 8
 
 
 class Scenarios:
@@ -153,9 +155,9 @@ class Scenarios:
         """Waits until every operator has reached every shard for long enough to offer to lead."""
         async with self._context.require_completion("P8", "operators that reach every gateway shard"):
             for server in self._deployment.operators:
-                while (await server.fetch_status()).get("service", {}).get(
-                    "reachedShardCount"
-                ) != GATEWAY_COUNT * SHARDS_PER_GATEWAY:
+                while (await server.fetch_status()).get("service", {}).get("reachedShardCount") != len(
+                    self._deployment.gateways
+                ) * SHARDS_PER_GATEWAY:
                     await asyncio.sleep(0.1)
             # Leaders that are all slow in turn look like overload, in which none is tried twice.
             _, *followers = await self.order_operators(self._deployment.operators, is_leader_first=True)
@@ -318,6 +320,29 @@ class Scenarios:
         if any(recovered[key] < confirmed[key] for key in ("paidTotal", "lastDepositNumber", "latestEpoch")):
             self._history.report_violation("P12", f"the registry answered status={recovered} after {confirmed}")
         await self._context.wait_until_healthy(self._deployment.registries)
+
+    async def lose_site(self) -> None:
+        """P8: trading and checkpoints continue without a site, also after a restart of a surviving operator."""
+        injector, sites = self.injector, self._deployment.list_sites()
+        operators = await self._prepare_operators()
+        site_index = next(index for index, site in enumerate(sites) if operators[0] in site)
+        ports = [port for index, port in enumerate(self._deployment.registry_ports) if index != site_index]
+        registry = Registry(ports, self._deployment.tls)
+        start_s = time.monotonic()
+        fault = self._generator.choice((injector.cut_power, injector.isolate_servers))
+        async with injector.inject_fault(fault, sites[site_index]):
+            await self._context.wait_for_acknowledgment("without a site")
+            async with self._context.require_completion("P8", "a registered checkpoint without a site"):
+                epoch = (await registry.fetch_json("status"))["latestEpoch"]
+                while (await registry.fetch_json("status"))["latestEpoch"] == epoch:
+                    await asyncio.sleep(0.1)
+            self._history.log_event(f"  a checkpoint was registered after duration_s={time.monotonic() - start_s:.1f}")
+            await asyncio.sleep(_EXCLUSION_DELAY_S)
+            self.check_acknowledgment_gap("P8", start_s, _FAILOVER_LIMIT_S)
+            survivor = next(server for server in operators if server not in sites[site_index])
+            async with injector.inject_fault(injector.kill_processes, [survivor]):
+                pass
+            await self._context.wait_for_acknowledgment("after a restart without a site")
 
     async def fail_every_tier(self) -> None:
         operators = await self._prepare_operators()

@@ -26,6 +26,7 @@ SCENARIO_WEIGHTS = {
     "fail_every_tier": 2,
     "degrade_all_operators": 1,
     "upgrade_cluster": 2,
+    "lose_site": 3,
 }
 # Even the shortest run has a failover, a leadership transfer and an upgrade.
 _FIRST_SCENARIOS = ("isolate_leader_with_gateway", "degrade_leader", "upgrade_cluster")

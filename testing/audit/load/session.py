@@ -7,7 +7,6 @@ import time
 from audit.client import protocol
 from audit.client.connection import Connection
 from audit.client.protocol import CloseReason, Feed, LoginReply, LoginStatus, SubscriptionStatus, Template
-from audit.cluster.deployment import GATEWAY_COUNT
 from audit.context import Context
 from audit.history import StreamId
 
@@ -47,13 +46,13 @@ class Session:
         while True:
             try:
                 with contextlib.closing(
-                    await self.context.open_connection(gateway_index % GATEWAY_COUNT)
+                    await self.context.open_connection(gateway_index % len(self.context.deployment.gateways))
                 ) as connection:
                     await self._serve_connection(connection)
             except OSError:
                 await asyncio.sleep(self.generator.uniform(0, 0.3))
             self.handle_disconnect()
-            gateway_index += self.generator.randrange(GATEWAY_COUNT)
+            gateway_index += self.generator.randrange(len(self.context.deployment.gateways))
 
     async def _serve_connection(self, connection: Connection) -> None:
         reply = await connection.log_in(self.account_id, self._secret, self._slot)

@@ -5,7 +5,6 @@ import contextlib
 
 from audit.client import protocol
 from audit.client.https import request_json
-from audit.cluster.deployment import GATEWAY_COUNT
 from audit.context import Context
 from audit.load.population import MARKET_IDS, ORACLE_ACCOUNT, PRICE_TICKS
 
@@ -16,7 +15,9 @@ async def report_and_read_prices(context: Context) -> None:
     while True:
         await asyncio.sleep(0.3)
         with contextlib.suppress(OSError):
-            async with context.open_session(ORACLE_ACCOUNT, 0, generator.randrange(GATEWAY_COUNT)) as connection:
+            async with context.open_session(
+                ORACLE_ACCOUNT, 0, generator.randrange(len(context.deployment.gateways))
+            ) as connection:
                 while True:
                     market_id, price_ticks = generator.choice(MARKET_IDS), PRICE_TICKS + generator.randint(-50, 50)
                     result = await connection.execute_command(protocol.encode_price_report({market_id: price_ticks}))

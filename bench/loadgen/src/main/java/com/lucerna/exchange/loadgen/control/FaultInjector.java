@@ -58,6 +58,12 @@ final class FaultInjector {
         // A stale disk is copied earlier, which decides the node.
         clock.sleepUntil(atSeconds - fault.ageSeconds());
         List<Node> nodes = resolveNodes(fault.node());
+        if (fault.kind() == FaultKind.LOSE_SITE) {
+            nodes = nodes.stream()
+                    .flatMap(node -> NetworkFaults.listSiteNodes(cluster, node).stream())
+                    .distinct()
+                    .toList();
+        }
         if (nodes.isEmpty()) {
             context.observations()
                     .addMissedExpectation("event at_s=" + atSeconds + ": no operator is node=" + fault.node());
@@ -107,7 +113,7 @@ final class FaultInjector {
         }
         setFaulty(node, false);
         context.observations().addInterval(Metric.FAULT, startSeconds, endSeconds, 0);
-        if (isInUse) {
+        if (isInUse && node.kind() == Node.Kind.OPERATOR) {
             measureRejoin(node, endSeconds);
         }
     }
@@ -115,7 +121,7 @@ final class FaultInjector {
     /** Returns what undoes the fault. */
     private Runnable applyFault(Event.Fault fault, Node node, Path copyDirectory) {
         return switch (fault.kind()) {
-            case PAUSE, POWER_LOSS -> {
+            case PAUSE, POWER_LOSS, LOSE_SITE -> {
                 processes.pauseNode(node);
                 yield fault.kind() == FaultKind.PAUSE
                         ? () -> processes.resumeNode(node)

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.control;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.faults.DiskThrottle;
 import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The servers that a run drives, and how far the controller can act on them.
  *
- * @param network the relays between the operators, if they were started with them
+ * @param network the relays between the servers, if they were started with them
  */
 public record Testbed(
         LocalCluster cluster, Access access, @Nullable NetworkFaults network) {
@@ -39,6 +40,7 @@ public record Testbed(
 
     public static boolean needsRelays(Workload workload) {
         return workload.cluster().operatorRoundTripMs() > 0
+                || workload.cluster().hasSites()
                 || workload.listActions(Event.Fault.class).stream()
                         .anyMatch(fault -> fault.kind() == FaultKind.ISOLATE);
     }
@@ -57,12 +59,19 @@ public record Testbed(
         if (workload.cluster().operatorRoundTripMs() > 0 && network == null) {
             descriptions.add("cluster.operator_rtt_ms: it needs a cluster that the run starts");
         }
+        if (workload.cluster().hasSites() && network == null) {
+            descriptions.add("cluster.site_rtt_ms: it needs a cluster that the run starts");
+        }
         for (Event event : workload.events()) {
             findObstacle(event.action())
                     .ifPresent(obstacle -> descriptions.add(
                             "event at_s=" + event.atSeconds() + " " + event.action() + ": " + obstacle));
         }
         return descriptions;
+    }
+
+    private boolean hasSites() {
+        return SiteLayout.loadLayout(cluster.getDeployment()).listSites().size() > 1;
     }
 
     /** Returns why an event cannot be carried out, if so. */
@@ -80,8 +89,14 @@ public record Testbed(
         if (action instanceof Event.Fault fault && fault.kind() == FaultKind.ISOLATE && network == null) {
             return Optional.of("it needs a cluster that the run starts");
         }
+        if (action instanceof Event.Fault fault && fault.kind() == FaultKind.ISOLATE && hasSites()) {
+            return Optional.of("the links within a site have no relays");
+        }
         if (action instanceof Event.Fault fault && fault.kind() == FaultKind.SLOW_DISK && !DiskThrottle.isSupported()) {
             return Optional.of("it needs root and the blkio controller of cgroup v1");
+        }
+        if (action instanceof Event.Fault fault && fault.kind() == FaultKind.LOSE_SITE && !hasSites()) {
+            return Optional.of("it needs several sites, which cluster.site_rtt_ms creates");
         }
         return Optional.empty();
     }

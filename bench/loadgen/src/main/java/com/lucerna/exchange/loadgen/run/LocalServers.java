@@ -1,15 +1,20 @@
 package com.lucerna.exchange.loadgen.run;
 
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.storage.LogSettings;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The servers of a run on this machine, sized for its workload. */
@@ -49,13 +54,49 @@ public final class LocalServers implements AutoCloseable {
                         GENESIS_EPOCH_MS)
                 .withBasePort(basePort)
                 .withElectionTimeoutMs(Math.max(electionTimeoutMs, (int) (10 * roundTripMs)));
-        cluster = DeploymentBuilder.createLocalCluster(directory, plan);
+        cluster = workload.cluster().hasSites()
+                ? createSites(directory, plan)
+                : DeploymentBuilder.createLocalCluster(directory, plan);
         if (!topology.isCpuPlacementEnabled()) {
             cluster.disableCpuPlacement();
         }
         network = Testbed.needsRelays(workload)
-                ? new NetworkFaults(cluster, Duration.ofNanos((long) (roundTripMs * 1e6)))
+                ? new NetworkFaults(cluster, Duration.ofNanos((long)
+                        (Math.max(roundTripMs, workload.cluster().siteRoundTripMs()) * 1e6)))
                 : null;
+    }
+
+    /** Gives each site a loopback address, a replica of the registry and an equal share of the other servers. */
+    private static LocalCluster createSites(Path directory, DeploymentPlan plan) {
+        List<String> siteHosts = spreadHosts(Workload.Cluster.SITE_COUNT);
+        SiteLayout layout = SiteLayout.NONE.assignHosts(siteHosts.stream()
+                .map(host -> new SiteLayout.HostSite(host, "site-" + siteHosts.indexOf(host)))
+                .toList());
+        var spreadPlan = new DeploymentPlan(
+                spreadHosts(plan.operatorHosts().size()),
+                spreadHosts(plan.gatewayHosts().size()),
+                siteHosts.getFirst(),
+                plan.shardCount(),
+                plan.basePort(),
+                plan.epochLengthMs(),
+                plan.electionTimeoutMs(),
+                plan.hasFaucet());
+        layout.checkMajority("operators", spreadPlan.operatorHosts());
+        layout.checkMajority("gateways", spreadPlan.gatewayHosts());
+        Deployment deployment = DeploymentBuilder.createDeployment(
+                directory,
+                spreadPlan,
+                siteHosts.subList(1, siteHosts.size()),
+                List.of(),
+                Provisioner.createProvisioner(null));
+        layout.saveLayout(deployment);
+        return new LocalCluster(deployment, /* isDetached= */ false);
+    }
+
+    private static List<String> spreadHosts(int serverCount) {
+        return IntStream.range(0, serverCount)
+                .mapToObj(index -> "127.0.0." + (1 + index % Workload.Cluster.SITE_COUNT))
+                .toList();
     }
 
     public Testbed getTestbed() {

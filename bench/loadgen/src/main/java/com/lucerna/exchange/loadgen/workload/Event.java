@@ -23,6 +23,7 @@ public record Event(double atSeconds, Action action) {
             "request_handoff",
             "old_cluster_checkpoint",
             "repeat_claims",
+            "lose_site",
             "kill_gateway");
 
     /** The kind of an event, with its keys. */
@@ -76,7 +77,9 @@ public record Event(double atSeconds, Action action) {
         SLOW_DISK,
         KILL,
         STALE_DISK,
-        LOSE_DISK
+        LOSE_DISK,
+        /** A power loss of every server in the operator's site. */
+        LOSE_SITE
     }
 
     /** The operators that a fault applies to. */

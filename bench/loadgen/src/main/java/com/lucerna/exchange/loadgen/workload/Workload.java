@@ -96,7 +96,13 @@ public record Workload(
     }
 
     /** The table {@code cluster}. */
-    public record Cluster(int operatorCount, double epochSeconds, double operatorRoundTripMs) {}
+    public record Cluster(int operatorCount, double epochSeconds, double operatorRoundTripMs, double siteRoundTripMs) {
+        public static final int SITE_COUNT = 3;
+
+        public boolean hasSites() {
+            return siteRoundTripMs > 0;
+        }
+    }
 
     /** The table {@code population}. */
     public record Population(int makerCount, int traderCount, int offlineCount, double cancelOnDisconnectShare) {}

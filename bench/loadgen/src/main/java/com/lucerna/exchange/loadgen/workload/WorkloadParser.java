@@ -127,10 +127,15 @@ final class WorkloadParser {
     }
 
     private static Cluster parseCluster(TableReader table) {
-        return new Cluster(
+        var cluster = new Cluster(
                 table.readInt("operators", 1, 7),
                 table.readNumber("epoch_s", 1, 1e6),
-                table.readOptionalNumber("operator_rtt_ms", 0));
+                table.readOptionalNumber("operator_rtt_ms", 0),
+                table.readOptionalNumber("site_rtt_ms", 0));
+        if (cluster.hasSites() && cluster.operatorRoundTripMs() > 0) {
+            throw new UserInputException("cluster.site_rtt_ms and cluster.operator_rtt_ms cannot both be positive");
+        }
+        return cluster;
     }
 
     private Population parsePopulation(TableReader table) {
