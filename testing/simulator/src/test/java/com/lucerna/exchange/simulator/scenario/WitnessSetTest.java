@@ -83,6 +83,23 @@ class WitnessSetTest {
         });
     }
 
+    @Test
+    void exclusionEndsTheFeedsOfAGatewayThatStillReceives() {
+        assertPasses(3, simulation -> {
+            AtomicLong frameCount = countOutputFrames(simulation);
+            Runnable heal = simulation.injector.blockRoutes(
+                    List.of(simulation.gateways.getFirst().getHost()),
+                    simulation.getActiveCluster().listHosts());
+            simulation.runForMs(4_000);
+            frameCount.set(0);
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS - 4_000);
+            assertThat(frameCount.getAndSet(0)).isPositive();
+            simulation.runForMs(1_000);
+            assertThat(frameCount).hasValue(0);
+            heal.run();
+        });
+    }
+
     /** Gateway 2 misses the readmission, so its record still names gateway 0, which alone releases the later orders. */
     @Test
     void staleRecordDoesNotHideARollback() {
