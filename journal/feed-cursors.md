@@ -55,6 +55,21 @@ The backlog and the 4 ms blocks were not timed apart. Three gateways and eight l
 **The generator's part,** which improves no server: that default; drawing ahead on a thread that is never idle; and checking a run of
 events at once with CRC32C. Send lag fell from 9.3 to 4.1 ms, and the makers' subscribers from 1.86 to 1.16 cores.
 
+**At full size,** on 9dbde666, with three fresh seeds and a shorter warm-up. Pairs are the minute at 1,000,000/s and the phase with many fills,
+which starts with the queues of the peak before it.
+
+| Steal, s | p99, ms | Refused | Feed p99, ms | Gaps | Acknowledged at 2,000,000/s |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 27, 151 | 0, 3.4% | 26, 729 | 0, 239 | 1.44 million/s |
+| 3 | 23, 67 | 0, 1.8% | 55, 389 | 0, 117 | 1.26 |
+| 1 | 38, 1,032 | 0.1%, 6.2% | 136, 1,114 | 0, 1,077 | 1.03 |
+
+So the bounds are missed. A burst brings 29,000 messages in 10 ms, and the engine took 0.78 µs for each in the runs without polling. That alone
+is a queue of 12 ms. `crash.toml`, with cursors and pages only, liquidated 43,823 times with no gap and no skipped check, and a feed p99 of 262 ms.
+
+The gaps came when the feed lagged by about the second that the operators' one ring held, presumably at a change of source. Market events
+now have a ring of their own, which holds about 4 s at that rate (computed) and costs 256 MiB. That was not measured at full size.
+
 ## What did not help
 - Compiling without the cold branches: the subscribers took 1.07 cores with the flags and 1.08 without.
 - Reading a record's header once in the operator: 90 to 141 ns a message against 106 to 148, within the noise.

@@ -17,7 +17,10 @@ import org.agrona.collections.LongArrayList;
 
 /** Sorts verified outputs into streams, keeps their recent history, and copies them to subscribers. */
 final class StreamRouter {
-    private final StreamHistory history;
+    /** Account events and fills have more bytes than market events, and must not overwrite them. */
+    private final StreamHistory marketHistory;
+
+    private final StreamHistory privateHistory;
     private final Int2ObjectHashMap<Stream> marketStreams = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Stream> accountStreams = new Int2ObjectHashMap<>();
     private final ExpandableArrayBuffer fillRecord = new ExpandableArrayBuffer();
@@ -30,7 +33,8 @@ final class StreamRouter {
     private long revocationPosition;
 
     StreamRouter(OperatorSettings settings) {
-        history = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
+        marketHistory = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
+        privateHistory = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
     }
 
     /** Returns the input position through which outputs have been routed or skipped. */
@@ -47,7 +51,8 @@ final class StreamRouter {
     void restartAfter(long skippedPosition) {
         position = skippedPosition;
         revocationPosition = skippedPosition;
-        history.restartAfter(skippedPosition);
+        marketHistory.restartAfter(skippedPosition);
+        privateHistory.restartAfter(skippedPosition);
         marketStreams.clear();
         accountStreams.clear();
         fillStream = new Stream();
@@ -64,12 +69,14 @@ final class StreamRouter {
                 continue;
             }
             var streams = route == OutputRecord.ROUTE_MARKET ? marketStreams : accountStreams;
-            publishRecord(getStream(streams, OutputRecord.getKey(outputs, offset)), outputs, offset, recordLength);
+            var history = route == OutputRecord.ROUTE_MARKET ? marketHistory : privateHistory;
+            publishRecord(
+                    history, getStream(streams, OutputRecord.getKey(outputs, offset)), outputs, offset, recordLength);
             if (OutputRecord.getTemplateId(outputs, offset) == FillEventDecoder.TEMPLATE_ID) {
                 fillRecord.putBytes(0, outputs, offset, recordLength);
                 OutputRecord.putHeader(
                         fillRecord, 0, StreamKind.FILLS.value(), 0, recordLength - OutputRecord.HEADER_BYTES);
-                publishRecord(fillStream, fillRecord, 0, recordLength);
+                publishRecord(privateHistory, fillStream, fillRecord, 0, recordLength);
             }
         }
     }
@@ -81,7 +88,7 @@ final class StreamRouter {
                         == SessionEndReason.KEY_REVOKED;
     }
 
-    private void publishRecord(Stream stream, DirectBuffer buffer, int offset, int length) {
+    private void publishRecord(StreamHistory history, Stream stream, DirectBuffer buffer, int offset, int length) {
         history.appendRecord(stream, position, buffer, offset, length);
         stream.lastSequence = OutputRecord.getSequence(buffer, offset);
         for (FeedLink subscriber : stream.subscribers) {
@@ -96,6 +103,7 @@ final class StreamRouter {
     int startStream(
             FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition, boolean isPage) {
         Stream stream = getStream(kind, key);
+        StreamHistory history = kind == StreamKind.MARKET ? marketHistory : privateHistory;
         boolean isFills = kind == StreamKind.FILLS;
         replayAddresses.clear();
         long firstSequence = isFills ? 0 : fromSequence;

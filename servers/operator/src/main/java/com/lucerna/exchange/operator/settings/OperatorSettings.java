@@ -7,7 +7,7 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  *
  * @param pipelineSlotCount a power of two: the entries and reads between commit and publication
  * @param hashHistoryCount a power of two: the recent output hashes kept for verification and export
- * @param feedHistoryBytes the stream records kept for resuming subscribers
+ * @param feedHistoryBytes the market events kept for resuming subscribers; account events and fills get as much again
  * @param maxReplayRecordCount about the longest replay that is sent at once; a longer one is paced, or for an account or the fills answered with a gap
  * @param maxBatchBytes the input bytes after which a log entry is closed
  * @param maxUnverifiedBytes the input backlog at which all requests are refused; at a quarter, new orders are

@@ -115,6 +115,24 @@ class FeedAgentTest {
         assertThat(LoopbackNetworks.countUnreadFrames(link)).isZero();
     }
 
+    @Test
+    void keepsMarketEventsWhileAccountEventsFillTheirHistory() {
+        releaseSlots(1, 3);
+        route = OutputRecord.ROUTE_ACCOUNT;
+        int minStoredBytes = 32;
+        while (sequence * minStoredBytes < LeaderFixture.createSpec().settings().feedHistoryBytes()) {
+            releaseSlots(1, RECORD_COUNT);
+            publishAllSlots();
+        }
+        var subscriber = new Subscriber();
+        sendFrame(openLink(subscriber), encodeSubscribe());
+        agent.doWork();
+        gateway.poll();
+
+        assertThat(subscriber.hasGap).isFalse();
+        assertThat(subscriber.lastSequence).isEqualTo(3);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"MARKET", "FILLS"})
     void replaysEveryRecordThatItHoldsInPages(StreamKind kind) {
