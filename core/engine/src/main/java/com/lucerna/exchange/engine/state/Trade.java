@@ -22,9 +22,7 @@ public final class Trade {
         return Arithmetic.scalePpmUp(market.getNotional(lots, priceTicks), feePpm);
     }
 
-    public long computeMakerFee() {
-        return makerFee;
-    }
+    
 
     /** Returns the change of the equity of the party on {@code side}, before its fee. */
     public long computeEquityChange(int side) {

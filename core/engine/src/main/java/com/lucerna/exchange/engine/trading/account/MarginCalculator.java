@@ -215,7 +215,7 @@ public final class MarginCalculator {
             long freeEquity =
                     oldEquity - nonLiveNotional - computeBasisGain(account) - computeBasisGain(market, pendingLots);
             long freeChange = equityChange - computeBasisGain(market, newLots - oldLots);
-            long rebate = side == trade.takerSide ? Math.max(0, -trade.computeMakerFee()) : 0;
+            long rebate = side == trade.takerSide ? Math.max(0, -trade.makerFee) : 0;
             long otherPartyGain = rebate - freeChange - fee;
             if (nonLiveNotional > 0
                     && otherPartyGain > (isLive ? 0 : (oldMargin - newMargin) / 10)
