@@ -19,7 +19,15 @@ from audit.faults.handoff_matrix import HandoffCase, HandoffMatrix
 from audit.faults.schedule import inject_faults
 from audit.history import History
 from audit.load.observer import Observer
-from audit.load.population import MARKET_IDS, QUOTER_ACCOUNTS, TRADER_ACCOUNTS, WEB_ACCOUNTS, create_population
+from audit.load.owner import Owner, create_sub_account
+from audit.load.population import (
+    MARKET_IDS,
+    QUOTER_ACCOUNTS,
+    SUB_ACCOUNT,
+    TRADER_ACCOUNTS,
+    WEB_ACCOUNTS,
+    create_population,
+)
 from audit.load.quoter import Quoter
 from audit.load.trader import Trader
 from audit.load.wallets import WalletClient
@@ -87,10 +95,13 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
         await context.wait_until_healthy(context.deployment.servers)
         async with context.require_completion("P8", "the creation of accounts and markets"):
             await create_population(context)
+            await create_sub_account(context)
             first_order_id = await trading.place_marker_order(context) + 1
         rate = options.requests_per_second / len(TRADER_ACCOUNTS)
         traders = [Trader(context, account_id, rate) for account_id in TRADER_ACCOUNTS]
         traders += [Quoter(context, account_id, rate) for account_id in QUOTER_ACCOUNTS]
+        owner = Owner(context, rate)
+        traders += [owner, Trader(context, SUB_ACCOUNT, rate)]
         observed_markets = list(MARKET_IDS) * _OBSERVERS_PER_MARKET
         observers = [Observer(*pair) for pair in zip(traders[1:], observed_markets, strict=False)]
         background += [group.create_task(session.run_session()) for session in (*traders, *observers)]
@@ -121,6 +132,7 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
         )
         async with context.require_completion("P8", "the end of the final checks"):
             await asyncio.gather(wallet_task, *web_tasks)
+            owner.check_history()
             await _check_final_state(context, first_order_id)
         for task in background:
             task.cancel()

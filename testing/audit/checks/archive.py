@@ -9,7 +9,7 @@ from audit.client import protocol
 from audit.client.connection import Connection
 from audit.client.protocol import Feed
 from audit.context import Context
-from audit.load.population import FUNDED_ACCOUNTS
+from audit.load.population import FUNDED_ACCOUNTS, SUB_ACCOUNT
 
 _QUERY, _REFUSED, _FILL_EVENT = 230, 232, 61
 _SCHEMA_ID, _VERSION = 6, 2
@@ -72,4 +72,4 @@ async def check_archive(context: Context) -> None:
             await server.stop_process()
             shutil.rmtree(context.deployment.directory / "data" / server.name / "index")
             server.start_process()
-        await asyncio.gather(*(_check_account(context, account) for account in FUNDED_ACCOUNTS))
+        await asyncio.gather(*(_check_account(context, account) for account in (*FUNDED_ACCOUNTS, SUB_ACCOUNT)))

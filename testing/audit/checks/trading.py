@@ -10,7 +10,7 @@ from audit.client.connection import Connection
 from audit.client.protocol import Account, Code, Feed, Result, Template
 from audit.context import Context
 from audit.history import History
-from audit.load.population import FUNDED_ACCOUNTS, GUARD_ACCOUNT, MARKET_IDS, PRICE_TICKS, TRADER_ACCOUNTS
+from audit.load.population import FUNDED_ACCOUNTS, GUARD_ACCOUNT, MARKET_IDS, PRICE_TICKS, SUB_ACCOUNT, TRADER_ACCOUNTS
 
 
 def _list_successes(history: History, template: Template) -> list[tuple[int, Result]]:
@@ -146,7 +146,7 @@ async def check_balances(context: Context, withdrawals: WithdrawalHistory, depos
             position, reply = await connection.read_query(protocol.EXCHANGE_QUERY)
             if (exchange := protocol.decode_exchange(reply)).deposited_total >= deposits.total():
                 break
-    for account_id in FUNDED_ACCOUNTS:
+    for account_id in (*FUNDED_ACCOUNTS, SUB_ACCOUNT):
         async with context.open_session(account_id, slot=2) as connection:
             account = protocol.decode_account((await connection.read_query(protocol.ACCOUNT_QUERY))[1])
         actual = account.deposited_total, account.withdrawn_total

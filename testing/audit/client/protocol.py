@@ -88,6 +88,8 @@ class Scope(IntFlag):
     WITHDRAW = 4
     ORACLE = 8
     ADMIN = 16
+    RISK = 32
+    MANAGE = 64
 
 
 BUY, SELL = 0, 1

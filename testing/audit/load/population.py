@@ -14,7 +14,9 @@ THROTTLED_ACCOUNT = 10
 TRADER_ACCOUNTS = range(10, 42)
 QUOTER_ACCOUNTS = (6, 7)
 WEB_ACCOUNTS = (4, 5)
-FUNDED_ACCOUNTS = (GUARD_ACCOUNT, *WEB_ACCOUNTS, *QUOTER_ACCOUNTS, *TRADER_ACCOUNTS)
+OWNER_ACCOUNT = 8
+SUB_ACCOUNT = TRADER_ACCOUNTS.stop
+FUNDED_ACCOUNTS = (GUARD_ACCOUNT, OWNER_ACCOUNT, *WEB_ACCOUNTS, *QUOTER_ACCOUNTS, *TRADER_ACCOUNTS)
 MARKET_IDS = range(1, 4)
 PRICE_TICKS = 10_000
 INITIAL_AMOUNT = 10**12
@@ -35,6 +37,7 @@ async def execute_setup_command(context: Context, key_id: int, command: bytes) -
 
 async def create_population(context: Context) -> None:
     scopes = dict.fromkeys(FUNDED_ACCOUNTS, Scope.READ | Scope.TRADE | Scope.WITHDRAW) | {ORACLE_ACCOUNT: Scope.ORACLE}
+    scopes[OWNER_ACCOUNT] |= Scope.RISK | Scope.MANAGE
     commands = [protocol.encode_set_market(market_id) for market_id in MARKET_IDS]
     for account_id, scope in scopes.items():
         commands.append(protocol.encode_set_account(account_id, 12 if account_id == THROTTLED_ACCOUNT else 100_000))

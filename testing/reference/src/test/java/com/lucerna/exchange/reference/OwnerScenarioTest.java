@@ -24,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TradingState;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Output;
@@ -188,6 +189,23 @@ final class OwnerScenarioTest extends ScenarioSupport {
         assertThat(driver.queryAccount(FIRST).openOrderCount()).isZero();
         sendAsManager(encodeTradingState(level, targetId, TradingState.ACTIVE));
         assertThat(placeOrder(FIRST, Side.BUY, 1, 96).code()).isEqualTo(ResultCode.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KEY, BLOCKED", "ACCOUNT, REDUCE_ONLY"})
+    void fillsNoRestrictedStopThatRestsAlready(RiskLevel level, TradingState state) {
+        placeOrder(FIRST, Side.BUY, 1, 100, order -> {
+            order.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+            order.triggerPriceTicks = convertToTicks(101);
+        });
+        reportPrice(1, 101);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+        sendAsManager(encodeTradingState(level, FIRST, state));
+        assertThat(placeOrder(B, Side.SELL, 1, 100, order -> order.timeInForce = TimeInForce.FOK)
+                        .code())
+                .isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.SELL, 1, 100).filledLots()).isZero();
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.RISK_CONTROL);
     }
 
     @Test

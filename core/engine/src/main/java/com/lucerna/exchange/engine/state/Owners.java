@@ -121,6 +121,16 @@ public final class Owners {
         return controls.getRecord(getControlField(level).get(target));
     }
 
+    /** Returns the highest {@code TradingState} value of a member's three levels. */
+    public int getStrictestState(int accountId, int keyId) {
+        long member = getMember(accountId);
+        return Math.max(
+                RiskControlRecord.STATE.get(getControl(RiskLevel.KEY, sessions.keys.getRecord(keyId))),
+                Math.max(
+                        RiskControlRecord.STATE.get(getControl(RiskLevel.ACCOUNT, member)),
+                        RiskControlRecord.STATE.get(getControl(RiskLevel.OWNER, getOwner(member)))));
+    }
+
     /** Returns the writable control of an existing target. {@link #releaseControl} must follow the writes. */
     public long claimControl(RiskLevel level, int targetId) {
         long member = claimMember(getAccountId(level, targetId));

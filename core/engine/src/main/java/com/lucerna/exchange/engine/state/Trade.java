@@ -22,8 +22,6 @@ public final class Trade {
         return Arithmetic.scalePpmUp(market.getNotional(lots, priceTicks), feePpm);
     }
 
-    
-
     /** Returns the change of the equity of the party on {@code side}, before its fee. */
     public long computeEquityChange(int side) {
         return Sides.getSign(side) * market.getNotional(lots, market.getMarkTicks() - priceTicks);

@@ -319,6 +319,9 @@ final class Matching {
                     taker.selfTrade == SelfTradeMode.CANCEL_MAKER ? null : OrderReason.SELF_TRADE,
                     0);
         }
+        if (state.ownership.isRestricted(maker)) {
+            return Step.createRemoval(OrderReason.RISK_CONTROL);
+        }
         long lots = Math.min(takerLots, makerLots);
         if (maker.isReduceOnly) {
             lots = Math.min(lots, makerAccount.getPosition(maker.market).getReducibleLots(maker.side));

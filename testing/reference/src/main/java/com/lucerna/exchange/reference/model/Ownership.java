@@ -92,6 +92,17 @@ final class Ownership {
                 : firstAccountId == secondAccountId;
     }
 
+    boolean isRestricted(Order order) {
+        return Stream.of(
+                        new Target(RiskLevel.OWNER, getOwnerId(order.account.id)),
+                        new Target(RiskLevel.ACCOUNT, order.account.id),
+                        new Target(RiskLevel.KEY, order.keyId))
+                .map(this::getTradingState)
+                .anyMatch(tradingState -> order.isReduceOnly
+                        ? tradingState == TradingState.BLOCKED
+                        : tradingState != TradingState.ACTIVE);
+    }
+
     /** Checks an order of {@code lots} from {@code keyId}, which raises the open lots of its side by {@code addedLots}. */
     void checkOrder(Order order, int keyId, long lots, long addedLots) {
         Market market = order.market;

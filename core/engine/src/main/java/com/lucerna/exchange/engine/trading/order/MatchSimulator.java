@@ -184,6 +184,9 @@ final class MatchSimulator {
             // The matcher removes this quote without a step, so it never needs more steps than the dry run.
             return null;
         }
+        if (RiskChecks.isMakerRestricted(state, maker)) {
+            return null;
+        }
         int makerLots = Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);
         trade.setTerms(market, takerSide, OrderRecord.PRICE_TICKS.get(maker), Math.min(remainingLots, makerLots));
         trade.makerFee = trade.computeFee(state.feeTiers.getMakerFeePpm(OrderRecord.ACCOUNT_ID.get(maker), market));

@@ -135,6 +135,10 @@ public final class Matcher {
      * order and returns false.
      */
     public boolean prepareTrade(Trade terms, long maker, Market market, int takerLots, long minMakerFee) {
+        if (RiskChecks.isMakerRestricted(state, maker)) {
+            remover.removeOrder(maker, market, OrderReason.RISK_CONTROL);
+            return false;
+        }
         long position = openOrders.getPosition(maker);
         int makerSide = OrderRecord.getSide(maker);
         int lots = Math.min(takerLots, getTradableLots(maker, PositionRecord.LOTS.get(position)));

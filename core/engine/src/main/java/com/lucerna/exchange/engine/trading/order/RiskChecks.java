@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.Owners;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -43,6 +44,18 @@ public final class RiskChecks {
         return owners.isMember(request.accountId)
                 ? checkMemberOrder(request, addedLots, position, market)
                 : ResultCode.OK;
+    }
+
+    /** A stricter state spares stops, also those that have fired and rest. Returns whether it forbids this resting order to trade. */
+    static boolean isMakerRestricted(ExchangeState state, long maker) {
+        if (!state.owners.isMember(OrderRecord.ACCOUNT_ID.get(maker))) {
+            return false;
+        }
+        int keyId = OrderExtensionRecord.KEY_ID.get(state.knownOrders.getExtension(maker));
+        TradingState maxState = OrderRecord.hasAttribute(maker, OrderRecord.REDUCE_ONLY)
+                ? TradingState.REDUCE_ONLY
+                : TradingState.ACTIVE;
+        return state.owners.getStrictestState(OrderRecord.ACCOUNT_ID.get(maker), keyId) > maxState.value();
     }
 
     private ResultCode checkMemberOrder(OrderRequest request, long addedLots, long position, Market market) {

@@ -1,0 +1,41 @@
+# Sub-accounts, risk controls and fee tiers
+
+A firm could not separate its strategies, stop its own program, or earn a rebate. [The manual](../docs/firms.md) describes the result.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What a sub-account is | An ordinary account with a side record, so margin, liquidation, streams and history stay written once | A second id in every position and order |
+| Finding that record | One bit for each account id, behind one flag for the exchange | A field of the account record, whose first cache line is full |
+| A created key's secret | The gateway adds it to a reply, for the creating key alone | In the result, which the snapshots would hold |
+| Ids after a restore | The gateway writes the lowest allowed id into the command | The engine's next id, which would give a lost key's secret access to another account |
+| Reading a sub-account | A login that names it, so every query, stream and statement works unchanged | An account id in each query and event |
+| An owner's position | Summed over its accounts for each order | A cached sum, which every fill and cancel would update |
+| What a position limit counts | Open lots plus a position of the same side | Net exposure: a reduce-only fill raises that, so repeated closes would evade the limit |
+| Blocking a key | Cancels the resting orders of its whole account | A key id in each order, whose record is full |
+| Rebates | Clamped by each market's rates | A check in `SetMarket`, which would forbid a market without fees |
+
+Two first designs were wrong. `admin create-account` could have issued a stranger's key for a sub-account that took the next id in between, so `SetAccount` refuses
+a sub-account. And a stricter state spared a stop that had fired and rested, so matching checks the maker's state too.
+
+## Cost
+
+Both measurements ran on 4 CPUs of a shared 32-core machine under heavy load.
+
+`lucerna benchmark engine --resting-orders 100000 --commands 2000000 --repeats 9` uses none of the features. These are the medians of five JVMs each, in millions of
+commands a second, without the check of the maker's state. They show no cost, but the noise is far above the 2% that was allowed.
+
+| Before | After |
+| --- | --- |
+| 1.90, 2.18, 2.03, 1.87, 1.93 | 1.78, 1.98, 2.39, 2.16, 2.38 |
+
+One run through the test driver, with warm caches and its copies included, took these nanoseconds for each command:
+
+| Sub-accounts | IOC order | Transfer | Change of the owner's state | `OwnerQuery` |
+| --- | --- | --- | --- | --- |
+| 0 | 411 | | 302 | 628 |
+| 4 | 492 | 552 | 310 | 1,779 |
+| 64 | 933 | 491 | 545 | 8,838 |
