@@ -1,5 +1,7 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
@@ -54,7 +56,28 @@ final class GatewaySearchTest {
                 .hasSize(SESSION_COUNT - 150);
     }
 
-    /** A failed login may have executed, and then the grace period of 750 ms runs without the session's knowledge. */
+    @Test
+void disconnectedSessionsShareTheProbesAndAllReturn() {
+connectSessions(SESSION_COUNT, /* cancelOnDisconnect= */ false);
+
+for (int index = 0; index < SESSION_COUNT; index++) {
+network.links.get(index).deliver(new ClosingEncoder(), closing -> closing.reason(CloseReason.SESSION_LOST).message(""));
+answerLogins(LoginStatus.UNAVAILABLE);
+}
+answerLoginsFor(3_000, LoginStatus.UNAVAILABLE);
+assertThat(network.links).hasSizeBetween(SESSION_COUNT + 40, SESSION_COUNT + 62);
+
+answerLoginsFor(700, LoginStatus.ACCEPTED);
+assertThat(network.links).filteredOn(ScriptedLink::isOpen).hasSize(SESSION_COUNT);
+}
+
+private void answerLoginsFor(int durationMs, LoginStatus status) {
+for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
+answerLogins(status);
+}
+}
+
+/** A failed login may have executed, and then the grace period of 750 ms runs without the session's knowledge. */
     @Test
     void sessionWithCancelOnDisconnectRepeatsItsLoginWithinEachGracePeriod() {
         connectSessions(1, /* cancelOnDisconnect= */ true);

@@ -33,7 +33,8 @@ public final class GatewayConnector implements LinkListener {
     public static final String HISTORY_REPLACED =
             "the exchange was restored, and its history was replaced; discard all books, orders and positions, and start a new session";
 
-    private static final int MIN_BACKOFF_MS = 20;
+    private static final String UNAVAILABLE_REASON = "the cluster is unavailable";
+private static final int MIN_BACKOFF_MS = 20;
     private static final int MAX_BACKOFF_MS = 500;
     private static final int MIN_SEARCH_INTERVAL_MS = 250;
     private static final int MAX_SEARCH_INTERVAL_MS = 16_000;
@@ -354,8 +355,13 @@ public final class GatewayConnector implements LinkListener {
 
     private void startAttempt() {
         orderIndex = (orderIndex + 1) % gatewayOrder.size();
-        setCandidate(context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, this));
-    }
+        // A session with cancel-on-disconnect cannot spare the time of another session's probe.
+if (established == null && !options.cancelOnDisconnect() && !context.unavailableGateways.tryStartSearch(getAddress(orderIndex), context.getNowMs())) {
+failAttempt(UNAVAILABLE_REASON);
+} else {
+setCandidate(context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, this));
+}
+}
 
     private void setCandidate(Link link) {
         long nowMs = context.getNowMs();
@@ -513,7 +519,10 @@ public final class GatewayConnector implements LinkListener {
                 balancer.handleLogin(orderIndex);
                 session.handleLogin(link, reply);
             }
-            case UNAVAILABLE -> failAttempt("the cluster is unavailable");
+            case UNAVAILABLE -> {
+context.unavailableGateways.addGateway(getAddress(orderIndex), context.getNowMs());
+failAttempt(UNAVAILABLE_REASON);
+}
             case STALE_CONNECTION -> {
                 if (session.hasLoggedIn()) {
                     session.handleFailure("another client logged in with keyId="

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The gateways at which a session of this thread has searched for a leader without success. While the cluster is down, the
+ * The gateways at which a session of this thread has found no leader. While the cluster is down, the
  * other sessions would each spend a TLS handshake on the same answer.
  */
 final class UnavailableGateways {
