@@ -548,7 +548,7 @@
     <field name="timeMs" id="6" type="int64"/>
   </sbe:message>
 
-  <!-- ===== Queries (70-79) and replies (80-99). A query changes nothing and gets one reply, or a QueryError ===== -->
+  <!-- ===== Queries (70-79, 96-99) and replies (80-95). A query changes nothing and gets one reply, or a QueryError ===== -->
   <!-- Private queries (70-72) read the account of the session and are linearizable. -->
   <sbe:message name="AccountQuery" id="70">
   </sbe:message>
@@ -593,6 +593,29 @@
   <!-- A private query about an unrevoked key that CreateKey made. Only the key that sent that command gets the reply. -->
   <sbe:message name="KeyQuery" id="79" sinceVersion="4">
     <field name="keyId" id="1" type="int32"/>
+  </sbe:message>
+  <!-- The first accounts with ids from minAccountId to maxAccountId, until the reply has 1,000 rows or more. -->
+  <sbe:message name="AccountsQuery" id="99" sinceVersion="4">
+    <field name="minAccountId" id="1" type="int32"/>
+    <field name="maxAccountId" id="2" type="int32"/>
+  </sbe:message>
+  <!-- nextAccountId is the minAccountId of the next page, or -1 after the last. positions has the nonzero ones. -->
+  <sbe:message name="AccountsReply" id="95" sinceVersion="4">
+    <field name="nextAccountId" id="1" type="int32"/>
+    <group name="accounts" id="2">
+      <field name="accountId" id="3" type="int32"/>
+      <field name="cash" id="4" type="int64"/>
+      <field name="equity" id="5" type="int64"/>
+      <field name="depositedTotal" id="6" type="int64"/>
+      <field name="withdrawnTotal" id="7" type="int64"/>
+    </group>
+    <group name="positions" id="8">
+      <field name="accountId" id="9" type="int32"/>
+      <field name="marketId" id="10" type="uint16"/>
+      <field name="lots" id="11" type="int64"/>
+      <field name="cost" id="12" type="int64"/>
+      <field name="markPriceTicks" id="13" type="int64"/>
+    </group>
   </sbe:message>
   <sbe:message name="QueryError" id="80">
     <field name="code" id="1" type="ResultCode"/>
@@ -689,6 +712,7 @@
       <field name="minSourceCount" id="34" type="int32"/>
       <field name="indexTimeMs" id="35" type="int64"/>
       <field name="insuranceDrawn" id="40" type="OptionalInt64" sinceVersion="4"/>
+      <field name="listingNumber" id="50" type="OptionalInt32" sinceVersion="4"/>
     </group>
     <group name="tiers" id="27">
       <field name="marketId" id="28" type="uint16"/>

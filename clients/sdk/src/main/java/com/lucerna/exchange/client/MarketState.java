@@ -12,7 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 
-/** A market after its event with {@code sequence}. */
+/**
+ * A market after its event with {@code sequence}.
+ *
+ * @param listingNumber rises in the order of the listings, and is 0 for one before rules version 5
+ */
 public record MarketState(
         MarketParameters parameters,
         MarketMode mode,
@@ -25,7 +29,8 @@ public record MarketState(
         long nextFundingTimeMs,
         long openInterestLots,
         long restingOrderCount,
-        long insuranceDrawn) {
+        long insuranceDrawn,
+        int listingNumber) {
     /** Returns whether the market is open, and its index has timed out at the log time {@code timeMs}. */
     public boolean hasStaleIndex(long timeMs) {
         return mode == MarketMode.OPEN
@@ -74,7 +79,8 @@ public record MarketState(
                     market.nextFundingTimeMs(),
                     market.openInterestLots(),
                     market.restingOrderCount(),
-                    market.insuranceDrawn()));
+                    market.insuranceDrawn(),
+                    market.listingNumber()));
         }
         for (MarketsReplyDecoder.TiersDecoder tier : reply.tiers()) {
             Objects.requireNonNull(tiersByMarket.get(tier.marketId()))

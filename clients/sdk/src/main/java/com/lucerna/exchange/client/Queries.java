@@ -5,6 +5,7 @@ import static com.lucerna.exchange.client.WireFields.checkUint16;
 
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.AccountsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
@@ -27,6 +28,13 @@ public final class Queries {
 
     public static byte[] encodeAccountQuery() {
         return encodeQuery(new AccountQueryEncoder(), _ -> {});
+    }
+
+    /** Needs the admin scope. The reply is an {@link AccountPage}. */
+    public static byte[] encodeAccountsQuery(int minAccountId, int maxAccountId) {
+        return encodeQuery(
+                new AccountsQueryEncoder(),
+                query -> query.minAccountId(minAccountId).maxAccountId(maxAccountId));
     }
 
     public static byte[] encodeOrdersQuery(int marketId, int maxCount, byte[] cursor) {

@@ -1,11 +1,11 @@
 package com.lucerna.exchange.client;
 
-import com.lucerna.exchange.protocol.sbe.CloseReason;
-import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
@@ -57,27 +57,31 @@ final class GatewaySearchTest {
     }
 
     @Test
-void disconnectedSessionsShareTheProbesAndAllReturn() {
-connectSessions(SESSION_COUNT, /* cancelOnDisconnect= */ false);
+    void disconnectedSessionsShareTheProbesAndAllReturn() {
+        connectSessions(SESSION_COUNT, /* cancelOnDisconnect= */ false);
 
-for (int index = 0; index < SESSION_COUNT; index++) {
-network.links.get(index).deliver(new ClosingEncoder(), closing -> closing.reason(CloseReason.SESSION_LOST).message(""));
-answerLogins(LoginStatus.UNAVAILABLE);
-}
-answerLoginsFor(3_000, LoginStatus.UNAVAILABLE);
-assertThat(network.links).hasSizeBetween(SESSION_COUNT + 40, SESSION_COUNT + 62);
+        for (int index = 0; index < SESSION_COUNT; index++) {
+            network.links
+                    .get(index)
+                    .deliver(
+                            new ClosingEncoder(),
+                            closing -> closing.reason(CloseReason.SESSION_LOST).message(""));
+            answerLogins(LoginStatus.UNAVAILABLE);
+        }
+        answerLoginsFor(3_000, LoginStatus.UNAVAILABLE);
+        assertThat(network.links).hasSizeBetween(SESSION_COUNT + 40, SESSION_COUNT + 62);
 
-answerLoginsFor(700, LoginStatus.ACCEPTED);
-assertThat(network.links).filteredOn(ScriptedLink::isOpen).hasSize(SESSION_COUNT);
-}
+        answerLoginsFor(700, LoginStatus.ACCEPTED);
+        assertThat(network.links).filteredOn(ScriptedLink::isOpen).hasSize(SESSION_COUNT);
+    }
 
-private void answerLoginsFor(int durationMs, LoginStatus status) {
-for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
-answerLogins(status);
-}
-}
+    private void answerLoginsFor(int durationMs, LoginStatus status) {
+        for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
+            answerLogins(status);
+        }
+    }
 
-/** A failed login may have executed, and then the grace period of 750 ms runs without the session's knowledge. */
+    /** A failed login may have executed, and then the grace period of 750 ms runs without the session's knowledge. */
     @Test
     void sessionWithCancelOnDisconnectRepeatsItsLoginWithinEachGracePeriod() {
         connectSessions(1, /* cancelOnDisconnect= */ true);

@@ -148,7 +148,7 @@ public record Rules(int version) {
         return version >= RulesVersion.V4;
     }
 
-    public boolean requiresAscendingMarketIds() {
+    public boolean numbersListings() {
         return version >= RulesVersion.V5;
     }
 

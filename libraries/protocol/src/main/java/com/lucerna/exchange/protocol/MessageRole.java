@@ -11,6 +11,8 @@ public enum MessageRole {
 
     private static final int FIRST_OWNER_COMMAND_ID = 44;
     private static final int LAST_OWNER_COMMAND_ID = 49;
+    private static final int FIRST_ADMIN_QUERY_ID = 96;
+    private static final int LAST_ADMIN_QUERY_ID = 99;
 
     private final int firstTemplateId;
     private final int lastTemplateId;
@@ -22,6 +24,7 @@ public enum MessageRole {
 
     boolean includesTemplate(int templateId) {
         return (templateId >= firstTemplateId && templateId <= lastTemplateId)
-                || (this == COMMAND && templateId >= FIRST_OWNER_COMMAND_ID && templateId <= LAST_OWNER_COMMAND_ID);
+                || (this == COMMAND && templateId >= FIRST_OWNER_COMMAND_ID && templateId <= LAST_OWNER_COMMAND_ID)
+                || (this == QUERY && templateId >= FIRST_ADMIN_QUERY_ID && templateId <= LAST_ADMIN_QUERY_ID);
     }
 }

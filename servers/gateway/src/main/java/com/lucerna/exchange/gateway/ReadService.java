@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
@@ -171,7 +172,7 @@ final class ReadService {
 
     private static boolean isLarge(DirectBuffer query) {
         return switch (Messages.getTemplateId(query, 0)) {
-            case DepthQueryDecoder.TEMPLATE_ID, BookQueryDecoder.TEMPLATE_ID -> true;
+            case AccountsQueryDecoder.TEMPLATE_ID, DepthQueryDecoder.TEMPLATE_ID, BookQueryDecoder.TEMPLATE_ID -> true;
             case MarketsQueryDecoder.TEMPLATE_ID ->
                 Messages.wrapDecoder(new MarketsQueryDecoder(), query, 0).marketId() == 0;
             case OrdersQueryDecoder.TEMPLATE_ID -> {
@@ -198,11 +199,15 @@ final class ReadService {
                     ? scopes != 0
                     : ScopesDecoder.admin(scopes);
         }
+        if (templateId == AccountsQueryDecoder.TEMPLATE_ID) {
+            return ScopesDecoder.admin(scopes);
+        }
         return !isPrivate(templateId) || ScopesDecoder.read(scopes);
     }
 
     private static boolean isPrivate(int templateId) {
-        return templateId == AccountQueryDecoder.TEMPLATE_ID
+        return templateId == AccountsQueryDecoder.TEMPLATE_ID
+                || templateId == AccountQueryDecoder.TEMPLATE_ID
                 || templateId == OwnerQueryDecoder.TEMPLATE_ID
                 || templateId == KeyQueryDecoder.TEMPLATE_ID
                 || templateId == OrdersQueryDecoder.TEMPLATE_ID

@@ -4,6 +4,7 @@ import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.AccountsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryKind;
@@ -17,6 +18,15 @@ class ReadTest {
     private static final byte[] ACCOUNT_QUERY = encode(new AccountQueryEncoder(), _ -> {});
 
     private final ShardFixture fixture = ShardFixture.createStarted();
+
+    @Test
+    void listsAccountsOnlyForAnAdministrator() {
+        TestClient client = fixture.logIn(1, 0);
+
+        client.sendRead(encode(new AccountsQueryEncoder(), query -> query.maxAccountId(9)));
+
+        assertThat(client.takeReceived()).containsExactly("read at 0: error NOT_PERMITTED");
+    }
 
     @Test
     void repeatsAReadAtTheNextLeader() {

@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.AccountChangedOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
@@ -14,10 +15,34 @@ import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.Queries;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class AdministrationScenarioTest extends ScenarioSupport {
+    @Test
+    void listsSparseAccountsInPages() {
+        driver.createTraders(
+                IntStream.rangeClosed(1, 1_002)
+                        .mapToObj(index -> index * 50_000)
+                        .toList(),
+                7);
+
+        AccountsReplyDecoder first = executor.answerQuery(0, Queries.encodeAccountsQuery(1_000, 1_001 * 50_000))
+                .decodeAs(AccountsReplyDecoder.class);
+        AccountsReplyDecoder last = executor.answerQuery(
+                        0, Queries.encodeAccountsQuery(first.nextAccountId(), 1_001 * 50_000))
+                .decodeAs(AccountsReplyDecoder.class);
+
+        assertThat(first.accounts().count()).isEqualTo(1_000);
+        assertThat(last.nextAccountId()).isEqualTo(-1);
+        AccountsReplyDecoder.AccountsDecoder row = last.accounts().next();
+        assertThat(row.count()).isEqualTo(1);
+        assertThat(row.accountId()).isEqualTo(1_001 * 50_000);
+        assertThat(row.equity()).isEqualTo(7);
+    }
+
     @Test
     void outageGivesSolventAccountsThirtySecondsToAddMargin() {
         createTrader(A, 1_100);
@@ -91,14 +116,14 @@ final class AdministrationScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void rejectsANewMarketBelowTheHighestListedId() {
-        driver.administerExchange(new MarketParameters(5).encodeCommand());
-        EncodedMessage listing = new MarketParameters(4).encodeCommand();
+    void numbersTheListingsInAnyOrderOfIds() {
+        driver.administerExchange(new MarketParameters(2_048).encodeCommand());
+        driver.administerExchange(new MarketParameters(4).encodeCommand());
+        driver.administerExchange(parameters.encodeCommand());
 
-        assertThat(administerNext(listing).orderId()).isEqualTo(SetMarketDecoder.marketIdId());
-        assertThat(administerNext(parameters.encodeCommand()).code()).isEqualTo(ResultCode.OK);
-        executor.setRulesVersion(RulesVersion.V4);
-        assertThat(administerNext(listing).code()).isEqualTo(ResultCode.OK);
+        assertThat(List.of(parameters.marketId, 2_048, 4))
+                .extracting(marketId -> driver.queryMarket(marketId).listingNumber())
+                .containsExactly(1, 2, 3);
     }
 
     private ResultDecoder administerNext(EncodedMessage command) {

@@ -162,6 +162,7 @@ final class RandomHistory {
         }
         executor.answerQuery(0, Queries.encodeMarkets(0));
         executor.answerQuery(0, Queries.EXCHANGE);
+        executor.answerQuery(0, Queries.encodeAccountsQuery(-1, Integer.MAX_VALUE));
     }
 
     /** Returns a {@code ClockInput} or nothing. The offsets last for some batches, as those of a clock step do. */

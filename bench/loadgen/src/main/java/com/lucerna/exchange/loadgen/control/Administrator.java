@@ -13,11 +13,15 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.plan.IdOffsets;
 import com.lucerna.exchange.loadgen.session.ClientSession;
 import com.lucerna.exchange.loadgen.session.ClientThread;
+import com.lucerna.exchange.loadgen.session.Futures;
 import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.session.StallException;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
@@ -26,7 +30,8 @@ public final class Administrator implements AutoCloseable {
     /** Above the slots that the command line takes, so that its use does not end the controller's sessions. */
     static final int FIRST_SLOT = 60_000;
 
-    private static final long TIMEOUT_SECONDS = 180;
+    private static final double TIMEOUT_SECONDS = 180;
+    private static final int MAX_PENDING_LIST_COUNT = 16;
 
     private final ClientThread thread;
     private final AdminSigner signer;
@@ -70,32 +75,60 @@ public final class Administrator implements AutoCloseable {
 
     /** Runs a task on the controller's thread, and waits for its result. */
     <T> T runTask(Supplier<CompletableFuture<T>> task) {
-        CompletableFuture<T> result = thread.submitTask(task).orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        ExchangeClient.awaitResult(CompletableFuture.anyOf(result, thread.getFailure()));
+        return runTask(task, () -> 0);
+    }
+
+    /** As {@link #runTask(Supplier)}, but each change of {@code replyCount} starts the timeout again. */
+    <T> T runTask(Supplier<CompletableFuture<T>> task, LongSupplier replyCount) {
+        CompletableFuture<T> result = thread.submitTask(task);
+        StallException.awaitProgress(
+                CompletableFuture.anyOf(result, thread.getFailure()),
+                replyCount,
+                TIMEOUT_SECONDS,
+                "a task of the controller");
         return result.join();
     }
 
-    /** Executes commands under one signature. Calls take turns, because the signatures are numbered. */
-    public synchronized void administer(AdminCommands commands) {
-        CommandResult result;
-        do {
-            long sequence = readStatistics().computeNextAdminSequence();
-            result = runTask(() -> session.executeCommand(batch -> batch.administer(commands, signer, sequence)));
-        } while (result.code() == ResultCode.STALE_ADMIN_SEQUENCE);
-        if (!result.isOk()) {
-            throw new UserInputException("The exchange rejected administration command number " + (result.value() + 1)
-                    + " of " + commands.getCount() + " with code=" + result.code());
+    /** Executes commands under one signature. */
+    public void administer(AdminCommands commands) {
+        administerLists(List.of(commands));
+    }
+
+    /** Sends the lists without waiting between them. Calls take turns, because the signatures are numbered. */
+    private synchronized void administerLists(List<AdminCommands> lists) {
+        long firstSequence = readStatistics().computeNextAdminSequence();
+        List<CompletableFuture<CommandResult>> results = new ArrayList<>();
+        runTask(() -> {
+            for (AdminCommands commands : lists) {
+                long sequence = firstSequence + results.size();
+                results.add(session.executeCommand(batch -> batch.administer(commands, signer, sequence)));
+            }
+            return Futures.joinAll(results.stream());
+        });
+        for (int index = 0; index < lists.size(); index++) {
+            CommandResult result = results.get(index).join();
+            if (result.code() == ResultCode.STALE_ADMIN_SEQUENCE) {
+                administer(lists.get(index));
+            } else if (!result.isOk()) {
+                throw new UserInputException("The exchange rejected administration command number "
+                        + (result.value() + 1) + " of " + lists.get(index).getCount() + " with code=" + result.code());
+            }
         }
     }
 
     /** Calls {@code adder} for each index below {@code count}, and executes the commands in as few lists as fit. */
     void administerEach(int count, ObjIntConsumer<AdminCommands> adder) {
-        var commands = new AdminCommands();
+        List<AdminCommands> lists = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            adder.accept(commands, index);
-            if (commands.isFull() || index == count - 1) {
-                administer(commands);
-                commands = new AdminCommands();
+            if (lists.isEmpty() || lists.getLast().isFull()) {
+                lists.add(new AdminCommands());
+            }
+            adder.accept(lists.getLast(), index);
+            if (index == count - 1
+                    || (lists.size() == MAX_PENDING_LIST_COUNT
+                            && lists.getLast().isFull())) {
+                administerLists(lists);
+                lists.clear();
             }
         }
     }

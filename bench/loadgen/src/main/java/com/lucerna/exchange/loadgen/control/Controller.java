@@ -18,6 +18,7 @@ import com.lucerna.exchange.loadgen.session.Futures;
 import com.lucerna.exchange.loadgen.session.RegistryCalls;
 import com.lucerna.exchange.loadgen.session.RunClock;
 import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.session.StallException;
 import com.lucerna.exchange.loadgen.workload.Event;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.protocol.Limits;
@@ -109,7 +110,6 @@ public final class Controller implements AutoCloseable {
         RunPlan plan = context.plan();
         setup.listMarkets(listings);
         setup.createAccounts();
-        setup.fundAccounts();
         List<ClientSession> sources = IntStream.range(0, priceSourceCount)
                 .mapToObj(index -> administrator.openSession(plan.getOracleKeyId(index), 0))
                 .toList();
@@ -150,17 +150,12 @@ public final class Controller implements AutoCloseable {
     /** Makes the final reads and checks, once every event has ended. The context then holds the evidence. */
     public void finishRun() {
         context.clock().sleepUntil(workload.getDurationSeconds());
-        administrator.runTask(
-                () -> FinalState.waitForQuiescence(administrator.getThread(), administrator.getSession(), 0));
-        systemBalances.addBalances(readSystemAccounts());
-        context.evidence().addBalances(systemBalances.getBalances());
-        administrator.runTask(() -> {
-            if (liquidations != null) {
-                liquidations.recordTotals();
-            }
-            return FinalState.recordState(context, administrator.getSession());
-        });
-        registryMonitor.finishMonitoring(administrator::readStatistics);
+        try {
+            readFinalState();
+            registryMonitor.finishMonitoring(administrator::readStatistics);
+        } catch (StallException e) {
+            e.reportFinalReads(context);
+        }
         if (testbed.access() == Testbed.Access.OWNED) {
             registryMonitor.submitConflictingCheckpoint();
         }
@@ -175,6 +170,20 @@ public final class Controller implements AutoCloseable {
         pollers.shutdownNow();
         eventExecutor.shutdownNow();
         administrator.close();
+    }
+
+    private void readFinalState() {
+        administrator.runTask(
+                () -> FinalState.waitForQuiescence(administrator.getThread(), administrator.getSession(), 0));
+        systemBalances.addBalances(readSystemAccounts());
+        systemBalances.addBalances(new OfflineAccountAudit(context).readAccounts(administrator));
+        context.evidence().addBalances(systemBalances.getBalances());
+        administrator.runTask(() -> {
+            if (liquidations != null) {
+                liquidations.recordTotals();
+            }
+            return FinalState.recordState(context, administrator.getSession());
+        });
     }
 
     private void startOracle() {

@@ -3,12 +3,12 @@ package com.lucerna.exchange.loadgen.control;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.DeploymentClients;
+import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.loadgen.plan.MarketPlan;
-import com.lucerna.exchange.loadgen.plan.Roles;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.session.RegistryCalls;
 import com.lucerna.exchange.loadgen.session.RunContext;
@@ -19,9 +19,9 @@ import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.Registry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -35,6 +35,10 @@ public final class ExchangeSetup {
     private static final long MAX_WALLET_TOTAL = 1L << 56;
     private static final long MIN_INDEX_TIMEOUT_MS = 10_000;
     private static final int INDEX_TIMEOUT_INTERVAL_COUNT = 5;
+    /** The registry funds a higher id only after a checkpoint has shown that the rules allow it. */
+    private static final int MAX_ID_WITHOUT_CHECKPOINT = (1 << 22) - 1;
+
+    private static final long FIRST_EPOCH_MS = 2_500;
     private static final Duration CREDIT_TIMEOUT = Duration.ofMinutes(5);
 
     private final RunPlan plan;
@@ -58,6 +62,7 @@ public final class ExchangeSetup {
         administrator.administer(
                 new AdminCommands().setAccount(accountId, 0, 0).issueKey(keyId, accountId, TRADER_SCOPES));
         grantFunds(List.of(new Grant(accountId, deposit, deposit)));
+        awaitCredits();
         return DeploymentClients.deriveApiKey(deployment, keyId);
     }
 
@@ -70,15 +75,29 @@ public final class ExchangeSetup {
                         plan.getMarkets().get(index).createParameters(listings.get(index), indexTimeoutMs)));
     }
 
-    /** Creates the accounts with limits that admit any load, and their keys. */
+    /** Creates and funds the accounts, with limits that admit any load. The exchange credits a group while the next is created. */
     void createAccounts() {
-        administrator.administerEach(
-                plan.getRoles().getAccountCount(),
-                (commands, index) -> commands.setAccount(
-                                plan.getAccountId(index), MAX_OPEN_ORDER_COUNT, MAX_REQUESTS_PER_SECOND)
-                        .issueKey(plan.getKeyId(index), plan.getAccountId(index), TRADER_SCOPES));
+        int accountCount = plan.getRoles().getAccountCount();
+        if (plan.getAccountId(accountCount) > MAX_ID_WITHOUT_CHECKPOINT) {
+            awaitFirstCheckpoint();
+        }
+        CompletableFuture<Void> funding = CompletableFuture.allOf();
+        for (int start = 0; start < accountCount; start += MAX_GRANTS_PER_REQUEST) {
+            int[] indexes = IntStream.range(start, Math.min(accountCount, start + MAX_GRANTS_PER_REQUEST))
+                    .toArray();
+            administrator.administerEach(indexes.length, (commands, ordinal) -> addAccount(commands, indexes[ordinal]));
+            funding = funding.thenRunAsync(() ->
+                    grantFunds(IntStream.of(indexes).mapToObj(this::createGrant).toList()));
+        }
+        ExchangeClient.awaitResult(funding);
+        if (plan.getPositions().getInsuranceDeposit() > 0) {
+            grantFunds(List.of(new Grant(
+                    Limits.INSURANCE_ACCOUNT_ID, 0, plan.getPositions().getInsuranceDeposit())));
+        }
+        awaitCredits();
         var commands = new AdminCommands()
                 .setAccount(plan.getReaderAccountId(), 0, MAX_REQUESTS_PER_SECOND)
+                .issueKey(plan.getAuditKeyId(), plan.getReaderAccountId(), Set.of(Scope.ADMIN))
                 .issueKey(plan.getInsuranceKeyId(), Limits.INSURANCE_ACCOUNT_ID, Set.of(Scope.READ));
         for (int sourceIndex = 0; sourceIndex < RunPlan.MAX_PRICE_SOURCE_COUNT; sourceIndex++) {
             commands.issueKey(plan.getOracleKeyId(sourceIndex), plan.getReaderAccountId(), Set.of(Scope.ORACLE));
@@ -86,19 +105,29 @@ public final class ExchangeSetup {
         administrator.administer(commands);
     }
 
-    /** Deposits each account's funds and the insurance fund, and waits until the exchange has credited them. */
-    void fundAccounts() {
-        Roles roles = plan.getRoles();
-        long walletAmount = Math.min(WALLET_AMOUNT, MAX_WALLET_TOTAL / roles.getSessionCount());
-        List<Grant> grants = new ArrayList<>(IntStream.range(0, roles.getAccountCount())
-                .mapToObj(index -> new Grant(
-                        plan.getAccountId(index),
-                        index < roles.getSessionCount() ? walletAmount : 0,
-                        plan.computeInitialDeposit(index)))
-                .toList());
-        grants.add(new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, plan.getPositions().getInsuranceDeposit()));
-        grants.removeIf(grant -> grant.depositAmount() == 0 && grant.walletAmount() == 0);
-        grantFunds(grants);
+    private void addAccount(AdminCommands commands, int clientIndex) {
+        commands.setAccount(plan.getAccountId(clientIndex), MAX_OPEN_ORDER_COUNT, MAX_REQUESTS_PER_SECOND)
+                .issueKey(plan.getKeyId(clientIndex), plan.getAccountId(clientIndex), TRADER_SCOPES);
+    }
+
+    private Grant createGrant(int clientIndex) {
+        int sessionCount = plan.getRoles().getSessionCount();
+        return new Grant(
+                plan.getAccountId(clientIndex),
+                clientIndex < sessionCount ? Math.min(WALLET_AMOUNT, MAX_WALLET_TOTAL / sessionCount) : 0,
+                plan.computeInitialDeposit(clientIndex));
+    }
+
+    private void awaitFirstCheckpoint() {
+        administrator.administer(new AdminCommands()
+                .setEpochSchedule(
+                        administrator.readStatistics().timeMs() + FIRST_EPOCH_MS,
+                        Math.round(plan.getWorkload().cluster().epochSeconds() * 1e3)));
+        Waits.waitUntil(
+                "a checkpoint is registered",
+                CREDIT_TIMEOUT,
+                () -> RegistryCalls.callWithRetries(registry::findLatestCheckpoint)
+                        .isPresent());
     }
 
     /** Issues the read-only keys. A worker starts its preload when its own key is accepted. */
@@ -115,16 +144,19 @@ public final class ExchangeSetup {
 
     private void grantFunds(List<Grant> grants) {
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
-        for (int start = 0; start < grants.size(); start += MAX_GRANTS_PER_REQUEST) {
-            List<Grant> part = grants.subList(start, Math.min(grants.size(), start + MAX_GRANTS_PER_REQUEST));
-            var request = FundingRequest.createSignedRequest(
-                    deployment.exchange().exchangeId(), ++lastFundingRequestId, part, key);
-            RegistryCalls.runWithRetries(() -> registry.fundAccounts(request));
+        var request = FundingRequest.createSignedRequest(
+                deployment.exchange().exchangeId(), ++lastFundingRequestId, grants, key);
+        RegistryCalls.runWithRetries(() -> registry.fundAccounts(request));
+    }
+
+    private void awaitCredits() {
+        long lastNumber = RegistryCalls.callWithRetries(registry::getStatus).lastDepositNumber();
+        for (long cursor; (cursor = administrator.readStatistics().depositCursor()) < lastNumber; ) {
+            long depositNumber = Math.min(lastNumber, cursor + MAX_GRANTS_PER_REQUEST);
+            Waits.waitUntil(
+                    "the exchange has credited depositNumber=" + depositNumber,
+                    CREDIT_TIMEOUT,
+                    () -> administrator.readStatistics().depositCursor() >= depositNumber);
         }
-        long depositNumber = RegistryCalls.callWithRetries(registry::getStatus).lastDepositNumber();
-        Waits.waitUntil(
-                "the exchange has credited depositNumber=" + depositNumber,
-                CREDIT_TIMEOUT,
-                () -> administrator.readStatistics().depositCursor() >= depositNumber);
     }
 }

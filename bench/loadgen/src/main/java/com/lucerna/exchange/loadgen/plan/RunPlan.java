@@ -125,9 +125,14 @@ public final class RunPlan {
         return getOracleKeyId(MAX_PRICE_SOURCE_COUNT);
     }
 
+    /** Returns the key that lists the offline accounts. */
+    public int getAuditKeyId() {
+        return getInsuranceKeyId() + 1;
+    }
+
     /** Returns a read-only key. Those of the late subscribers come first, then one for each worker. */
     public int getReaderKeyId(int readerIndex) {
-        return getInsuranceKeyId() + 1 + readerIndex;
+        return getAuditKeyId() + 1 + readerIndex;
     }
 
     public int getLateSubscriberCount() {
@@ -151,6 +156,9 @@ public final class RunPlan {
             orderCount += workload.listActions(Event.Sweep.class).stream()
                     .mapToDouble(sweep -> 4.0 * Math.min(sweep.orderCount(), getPreloadOrderCount()))
                     .sum();
+        } else {
+            // Millions of offline accounts must fit the limit on all deposits.
+            orderCount = 1;
         }
         double positionNotional = positions.listPositions(clientIndex).stream()
                 .mapToDouble(position -> markets.get(position.marketIndex()).computeStartNotional(position.lots()))
@@ -182,9 +190,14 @@ public final class RunPlan {
         return Long.highestOneBit(Math.max(64, (long) (messageCount / SEGMENTS_PER_MARKET)));
     }
 
-    /** Returns the makers, traders and offline accounts of one worker. */
+    /** Returns the makers, traders and leveraged offline accounts of one worker. */
     public int[] listWorkerClients(int workerIndex) {
-        return selectClients(IntStream.range(0, roles.getSweeperIndex()).toArray(), workerIndex, workerCount);
+        return selectClients(
+                IntStream.range(0, roles.getSweeperIndex())
+                        .filter(index -> index < roles.getSessionCount() || roles.isLeveraged(index))
+                        .toArray(),
+                workerIndex,
+                workerCount);
     }
 
     /**

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The clients of one load thread, through the stages of a run. Methods run on that thread unless stated. */
@@ -123,16 +122,7 @@ final class LoadGroup {
     CompletableFuture<Boolean> auditAccounts() {
 
         var audit = new AccountAudit(context, services.transfers().getChecker());
-        List<Integer> offlineIndexes = IntStream.of(clientIndexes)
-                .filter(index -> index >= plan.getRoles().getSessionCount())
-                .boxed()
-                .toList();
-        return Futures.joinAll(Stream.of(
-                        Futures.runEach(traders, MAX_CONCURRENT_AUDITS, trader -> auditTrader(trader, audit)),
-                        Futures.runEach(
-                                offlineIndexes,
-                                MAX_CONCURRENT_LOGINS,
-                                index -> visitAccount(thread, index, session -> audit.auditAccount(session, index)))))
+        return Futures.runEach(traders, MAX_CONCURRENT_AUDITS, trader -> auditTrader(trader, audit))
                 .thenApply(_ -> audit.addEvidence());
     }
 

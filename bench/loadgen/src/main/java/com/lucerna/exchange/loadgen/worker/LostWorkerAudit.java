@@ -29,7 +29,8 @@ public final class LostWorkerAudit {
         }
         Roles roles = context.plan().getRoles();
         List<Integer> clientIndexes = IntStream.concat(
-                        IntStream.of(context.plan().listWorkerClients(workerIndex)),
+                        IntStream.of(context.plan().listWorkerClients(workerIndex))
+                                .filter(index -> index < roles.getSessionCount()),
                         workerIndex == 0
                                 ? IntStream.range(roles.getSweeperIndex(), roles.getFirstWebTraderIndex())
                                 : IntStream.empty())

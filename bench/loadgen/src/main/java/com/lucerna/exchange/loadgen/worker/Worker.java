@@ -1,7 +1,5 @@
 package com.lucerna.exchange.loadgen.worker;
 
-import com.lucerna.exchange.checker.Promise;
-import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.loadgen.feed.BestPrices;
 import com.lucerna.exchange.loadgen.feed.FeedLatencyProbe;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
@@ -9,6 +7,7 @@ import com.lucerna.exchange.loadgen.result.LoadRecorder;
 import com.lucerna.exchange.loadgen.session.ClientThread;
 import com.lucerna.exchange.loadgen.session.Futures;
 import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.session.StallException;
 import com.lucerna.exchange.loadgen.web.WebLoad;
 import com.lucerna.exchange.loadgen.worker.Progress.Stage;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -151,8 +150,7 @@ public final class Worker {
             runOnGroups(LoadGroup::logOutTraders);
             waitFor(observerThread.submitTask(observers::recordFinalState), STALL_TIMEOUT_SECONDS);
         } catch (StallException e) {
-            context.getViolations().report(Promise.P8, "The final reads failed: " + e.getMessage());
-            context.evidence().addOmission("the final reads failed");
+            e.reportFinalReads(context);
         }
     }
 
@@ -180,26 +178,10 @@ public final class Worker {
                         Stream.of(task, transfers.getFailure()),
                         threads.stream().map(ClientThread::getFailure))
                 .toArray(CompletableFuture<?>[]::new));
-        long lastReplyCount = -1;
-        int silentSeconds = 0;
-        while (!ExchangeClient.awaitResult(
-                outcome.thenApply(_ -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS))) {
-            long replyCount =
-                    threads.stream().mapToLong(ClientThread::getReplyCount).sum();
-            silentSeconds = replyCount == lastReplyCount ? silentSeconds + 1 : 0;
-            lastReplyCount = replyCount;
-            if (silentSeconds >= stallSeconds) {
-                throw new StallException("the exchange answered nothing for " + silentSeconds + " s in stage=" + stage
-                        + " of workerIndex=" + workerIndex);
-            }
-        }
-    }
-
-    private static final class StallException extends RuntimeException {
-        private static final long serialVersionUID = 1L;
-
-        StallException(String message) {
-            super(message);
-        }
+        StallException.awaitProgress(
+                outcome,
+                () -> threads.stream().mapToLong(ClientThread::getReplyCount).sum(),
+                stallSeconds,
+                "stage=" + stage + " of workerIndex=" + workerIndex);
     }
 }

@@ -59,7 +59,7 @@ final class RunPlanTest {
     }
 
     @Test
-    void assignsEachAccountToExactlyOneWorker() {
+    void assignsEachAccountThatLogsInToExactlyOneWorker() {
         for (int workerCount : new int[] {1, 4, 1_000}) {
             RunPlan plan = Workloads.planSmoke(workerCount);
 
@@ -67,7 +67,8 @@ final class RunPlanTest {
                             .flatMap(index -> IntStream.of(plan.listWorkerClients(index)))
                             .sorted()
                             .toArray())
-                    .containsExactly(IntStream.range(0, 6 + 60 + 60 + 1).toArray());
+                    .containsExactly(IntStream.concat(IntStream.range(0, 6 + 60 + 50), IntStream.of(6 + 60 + 60))
+                            .toArray());
         }
     }
 

@@ -34,7 +34,7 @@ public final class GatewayConnector implements LinkListener {
             "the exchange was restored, and its history was replaced; discard all books, orders and positions, and start a new session";
 
     private static final String UNAVAILABLE_REASON = "the cluster is unavailable";
-private static final int MIN_BACKOFF_MS = 20;
+    private static final int MIN_BACKOFF_MS = 20;
     private static final int MAX_BACKOFF_MS = 500;
     private static final int MIN_SEARCH_INTERVAL_MS = 250;
     private static final int MAX_SEARCH_INTERVAL_MS = 16_000;
@@ -356,12 +356,14 @@ private static final int MIN_BACKOFF_MS = 20;
     private void startAttempt() {
         orderIndex = (orderIndex + 1) % gatewayOrder.size();
         // A session with cancel-on-disconnect cannot spare the time of another session's probe.
-if (established == null && !options.cancelOnDisconnect() && !context.unavailableGateways.tryStartSearch(getAddress(orderIndex), context.getNowMs())) {
-failAttempt(UNAVAILABLE_REASON);
-} else {
-setCandidate(context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, this));
-}
-}
+        if (established == null
+                && !options.cancelOnDisconnect()
+                && !context.unavailableGateways.tryStartSearch(getAddress(orderIndex), context.getNowMs())) {
+            failAttempt(UNAVAILABLE_REASON);
+        } else {
+            setCandidate(context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, this));
+        }
+    }
 
     private void setCandidate(Link link) {
         long nowMs = context.getNowMs();
@@ -520,9 +522,9 @@ setCandidate(context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, th
                 session.handleLogin(link, reply);
             }
             case UNAVAILABLE -> {
-context.unavailableGateways.addGateway(getAddress(orderIndex), context.getNowMs());
-failAttempt(UNAVAILABLE_REASON);
-}
+                context.unavailableGateways.addGateway(getAddress(orderIndex), context.getNowMs());
+                failAttempt(UNAVAILABLE_REASON);
+            }
             case STALE_CONNECTION -> {
                 if (session.hasLoggedIn()) {
                     session.handleFailure("another client logged in with keyId="

@@ -28,13 +28,40 @@ final class IdRecordSource implements RecordSource {
 
     @Override
     public boolean readNextRecord(long target) {
-        for (int id; (id = ids.findIdFrom(nextId)) != IdSet.NO_ID && id + indexOffset < table.indexLimit(); ) {
-            nextId = id + 1;
-            table.readRecord(id + indexOffset, target);
-            if (RecordCodec.readInteger(existenceField, target) != 0) {
+        for (int id; (id = pollId()) != IdSet.NO_ID; ) {
+            if (readExistingRecord(id, target)) {
                 return true;
             }
         }
         return false;
+    }
+
+    @Override
+    public Runnable claimRecords(RecordBatch batch) {
+        int capacity = batch.getCapacity();
+        for (int id; batch.recordCount < capacity && (id = pollId()) != IdSet.NO_ID; ) {
+            batch.indexes[batch.recordCount++] = id;
+        }
+        return () -> {
+            int existingCount = 0;
+            for (int ordinal = 0; ordinal < batch.recordCount; ordinal++) {
+                existingCount += readExistingRecord(batch.indexes[ordinal], batch.getRecord(existingCount)) ? 1 : 0;
+            }
+            batch.recordCount = existingCount;
+        };
+    }
+
+    private int pollId() {
+        int id = ids.findIdFrom(nextId);
+        if (id == IdSet.NO_ID || id + indexOffset >= table.indexLimit()) {
+            return IdSet.NO_ID;
+        }
+        nextId = id + 1;
+        return id;
+    }
+
+    private boolean readExistingRecord(int id, long target) {
+        table.readRecord(id + indexOffset, target);
+        return RecordCodec.readInteger(existenceField, target) != 0;
     }
 }

@@ -23,7 +23,7 @@ final class RecordBatch implements AutoCloseable {
     /** The offset of each record's encoding, and of the end. */
     private final int[] offsets = new int[MAX_RECORD_COUNT + 1];
 
-    /** The table indexes of the records, for a source that reads them later. */
+    /** The indexes or ids of the records, for a source that reads them later. */
     final int[] indexes = new int[MAX_RECORD_COUNT];
 
     int recordCount;

@@ -7,7 +7,7 @@ interface RecordSource {
 
     /**
      * Assigns the next records to an empty batch, which stays below its capacity only after the last record. Returns the rest of
-     * the work of copying them, which any thread may run.
+     * the work of copying them, which any thread may run, and which may drop some of them.
      */
     default Runnable claimRecords(RecordBatch batch) {
         int capacity = batch.getCapacity();

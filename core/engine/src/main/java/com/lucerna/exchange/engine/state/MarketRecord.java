@@ -113,9 +113,13 @@ public final class MarketRecord {
             .mapToObj(level -> LAYOUT.addInt64("level" + level + ".referenceMarkTicks"))
             .toList();
 
+    /** The number of markets once this one was listed, or 0 for a listing under earlier rules. */
+    public static final Field.Int32 LISTING_NUMBER = LAYOUT.addInt32("listingNumber");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
                     RulesVersion.V5,
+                    LISTING_NUMBER,
                     MARK_SOURCE_TIME_MS,
                     INSURANCE_DRAWN,
                     INSURANCE_EXCESS,

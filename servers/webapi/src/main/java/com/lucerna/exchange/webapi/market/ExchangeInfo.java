@@ -38,7 +38,9 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
         ArrayNode symbols = info.putArray("symbols");
         Set<String> usedCodes = new HashSet<>();
         markets.stream()
-                .sorted(Comparator.comparingInt(Market::getId))
+                .sorted(Comparator.comparingInt(
+                                (Market market) -> market.state().listingNumber())
+                        .thenComparingInt(Market::getId))
                 .forEachOrdered(market -> symbols.add(formatSymbol(market, assignBaseAsset(market, usedCodes))));
         return info;
     }

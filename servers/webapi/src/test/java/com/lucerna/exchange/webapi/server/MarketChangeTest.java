@@ -37,6 +37,7 @@ class MarketChangeTest {
 
     private final Semaphore marketReads = new Semaphore(0);
     private final List<Integer> singlyReadMarketIds = new CopyOnWriteArrayList<>();
+    private volatile boolean isListedInReverse;
     private TestConnection connection;
 
     @BeforeEach
@@ -58,6 +59,18 @@ class MarketChangeTest {
                 .hasSize(2)
                 .as("the base assets")
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void laterListingWithALowerIdTakesNoName() throws IOException {
+        isListedInReverse = true;
+        setMarkets(500_000, "M1", "M1USDT");
+
+        JsonNode info =
+                connection.call("GET /fapi/v1/exchangeInfo HTTP/1.1\r\n\r\n").body();
+
+        assertThat(info.findValuesAsString("symbol")).containsExactly("M1USDT", "M1");
+        assertThat(info.findValuesAsString("baseAsset")).containsExactly("M1", "M1_1");
     }
 
     /** CCXT converts a base asset to upper case, and reads XBT as BTC. */
@@ -228,6 +241,7 @@ class MarketChangeTest {
                         .marketId(index + 1)
                         .mode(MarketMode.OPEN)
                         .symbol(symbols[index])
+                        .listingNumber(isListedInReverse ? symbols.length - index : 0)
                         .tickSizeNanos(1_000_000_000)
                         .lotSizeNanos(1_000_000_000)
                         .maxPriceTicks(1_000)

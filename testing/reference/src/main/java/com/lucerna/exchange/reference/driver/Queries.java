@@ -1,6 +1,7 @@
 package com.lucerna.exchange.reference.driver;
 
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.AccountsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
@@ -14,6 +15,12 @@ public final class Queries {
     public static final EncodedMessage EXCHANGE = EncodedMessage.encodeMessage(new ExchangeQueryEncoder(), _ -> {});
 
     private Queries() {}
+
+    public static EncodedMessage encodeAccountsQuery(int minAccountId, int maxAccountId) {
+        return EncodedMessage.encodeMessage(
+                new AccountsQueryEncoder(),
+                query -> query.minAccountId(minAccountId).maxAccountId(maxAccountId));
+    }
 
     public static EncodedMessage encodeOrders(int marketId, int maxCount, byte[] cursor) {
         return EncodedMessage.encodeMessage(

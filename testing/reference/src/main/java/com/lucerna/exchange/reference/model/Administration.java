@@ -223,9 +223,7 @@ final class Administration {
                             : state.markets.values().stream()
                                     .noneMatch(other -> other.parameters.symbol.equalsIgnoreCase(parameters.symbol)));
         }
-        if (state.hasRules(RulesVersion.V5) && !state.markets.containsKey(parameters.marketId)) {
-            checkField(SetMarketDecoder.marketIdId(), state.markets.higherKey(parameters.marketId) == null);
-        }
+
         BigInteger[] unitAndRemainder =
                 multiply(parameters.tickSizeNanos, parameters.lotSizeNanos).divideAndRemainder(BigInteger.TEN.pow(12));
         checkField(
@@ -248,6 +246,7 @@ final class Administration {
                     largestPriceTicks);
             market = new Market(parameters, unitAndRemainder[0].longValueExact(), maxPriceTicks);
             state.markets.put(market.id, market);
+            market.listingNumber = state.hasRules(RulesVersion.V5) ? state.markets.size() : 0;
             pricing.startFundingInterval(market);
         } else {
             MarketParameters previous = market.parameters;

@@ -53,6 +53,8 @@ final class Market {
     long minFillDrift;
     long markSourceTimeMs;
     long outageEndTimeMs;
+
+    int listingNumber;
     int previousMarginPpm;
     long resumeTimeMs;
 

@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
@@ -107,7 +108,8 @@ final class MessageValidator {
     }
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
-        if (decoder instanceof SteadyTimeInputDecoder
+        if (decoder instanceof AccountsQueryDecoder
+                || decoder instanceof SteadyTimeInputDecoder
                 || decoder instanceof AbsenceInputDecoder
                 || decoder instanceof MassQuoteDecoder
                 || decoder instanceof SetQuoteProtectionDecoder
@@ -145,6 +147,7 @@ final class MessageValidator {
             return decoder.sbeBlockLength();
         }
         return switch (decoder) {
+            case AccountsQueryDecoder _ -> 0;
             case AccountQueryDecoder _, ExchangeQueryDecoder _, ReportPricesDecoder _ -> 0;
             case SetWithdrawalsPausedDecoder _ -> 1;
             case MarketsQueryDecoder _, ShardLostInputDecoder _, SourceInputDecoder _ -> 2;

@@ -5,6 +5,8 @@ import static com.lucerna.exchange.reference.model.Rejection.require;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.AccountsQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
@@ -30,9 +32,11 @@ import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +62,7 @@ final class QueryReplies {
         try {
             reply = switch (MessageValidator.decodeWellFormed(message, rulesVersion)) {
                 case AccountQueryDecoder _ -> describeAccount(state.getAccount(accountId));
+                case AccountsQueryDecoder query -> listAccounts(query);
                 case OrdersQueryDecoder query -> listOrders(accountId, query);
                 case OrderQueryDecoder query -> {
                     Account account = state.getAccount(accountId);
@@ -86,6 +91,45 @@ final class QueryReplies {
             reply = writer.begin(new QueryErrorEncoder()).code(rejection.getCode());
         }
         return EncodedMessage.copyFromEncoder(reply);
+    }
+
+    private MessageEncoderFlyweight listAccounts(AccountsQueryDecoder query) {
+        List<Account> accounts = new ArrayList<>();
+        List<Map.Entry<Account, Position>> positions = new ArrayList<>();
+        AccountsReplyEncoder reply = writer.begin(new AccountsReplyEncoder()).nextAccountId(-1);
+        for (Account account : state.accounts.values()) {
+            if (account.id < query.minAccountId() || account.id > query.maxAccountId()) {
+                continue;
+            }
+            if (accounts.size() + positions.size() >= 1_000) {
+                reply.nextAccountId(account.id);
+                break;
+            }
+            accounts.add(account);
+            account.positions.values().stream()
+                    .filter(position -> position.lots != 0)
+                    .forEach(position -> positions.add(Map.entry(account, position)));
+        }
+        var accountRows = reply.accountsCount(accounts.size());
+        accounts.forEach(account -> accountRows
+                .next()
+                .accountId(account.id)
+                .cash(account.cash)
+                .equity(account.computeEquity())
+                .depositedTotal(account.depositedTotal)
+                .withdrawnTotal(account.withdrawnTotal));
+        var positionRows = reply.positionsCount(positions.size());
+        for (Map.Entry<Account, Position> entry : positions) {
+            Position position = entry.getValue();
+            positionRows
+                    .next()
+                    .accountId(entry.getKey().id)
+                    .marketId(position.market.id)
+                    .lots(position.lots)
+                    .cost(position.cost)
+                    .markPriceTicks(position.market.markTicks);
+        }
+        return reply;
     }
 
     private MessageEncoderFlyweight describeAccount(Account account) {
@@ -214,6 +258,7 @@ final class QueryReplies {
                     .maxOpenInterestLots(parameters.maxOpenInterestLots)
                     .maxBasisPpm(parameters.maxBasisPpm)
                     .minSourceCount(parameters.minSourceCount)
+                    .listingNumber(market.listingNumber)
                     .insuranceDrawn(state.insurance.getDrawnAmount(market.id))
                     .indexTimeMs(market.indexTimeMs == 0 ? 0 : state.nowMs - (state.steadyMs - market.indexTimeMs));
         }

@@ -281,6 +281,7 @@ public final class ReferenceEngine implements BatchExecutor {
 
         if (!state.hasRules(RulesVersion.V5)) {
             riskScan.returnToVersion4();
+            state.markets.values().forEach(market -> market.listingNumber = 0);
         }
         if (!state.hasRules(RulesVersion.V4)) {
             registry.forgetRejections();

@@ -45,16 +45,13 @@ public final class MarketListing {
         checkField(
                 SetMarketDecoder.symbolId(),
                 !state.getRules().fixesSymbolAtListing() || keepsSymbolsUnambiguous(symbol, market));
-        // The web API names markets in the order of their ids, so a lower id could take the name of a listed market.
-        checkField(
-                SetMarketDecoder.marketIdId(),
-                market != null
-                        || !state.getRules().requiresAscendingMarketIds()
-                        || command.marketId() > state.markets.getMaxMarketId());
+
         int maxPriceTicks = selectMaxPrice(command, market);
         if (market == null) {
             long record = state.markets.table.allocateRecord();
             MarketRecord.MARKET_ID.set(record, command.marketId());
+            MarketRecord.LISTING_NUMBER.set(
+                    record, state.getRules().numbersListings() ? state.markets.getListedMarkets().length + 1 : 0);
             MarketRecord.TICK_SIZE_NANOS.set(record, command.tickSizeNanos());
             MarketRecord.LOT_SIZE_NANOS.set(record, command.lotSizeNanos());
             MarketRecord.MAX_PRICE_TICKS.set(record, maxPriceTicks);

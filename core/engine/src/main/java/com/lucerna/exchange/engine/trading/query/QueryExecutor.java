@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
@@ -27,16 +28,19 @@ public final class QueryExecutor {
     private final SummaryQueries summaries;
     private final OrderQueries orderQueries;
     private final BookQueries bookQueries;
+    private final AccountPages accountPages;
     private final ReplyWriter reply = new ReplyWriter();
     private final OrdersQueryDecoder ordersQuery = new OrdersQueryDecoder();
     private final QuoteGroupQueryDecoder quoteGroupQuery = new QuoteGroupQueryDecoder();
     private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
+    private final AccountsQueryDecoder accountsQuery = new AccountsQueryDecoder();
     private final DepthQueryDecoder depthQuery = new DepthQueryDecoder();
     private final BookQueryDecoder bookQuery = new BookQueryDecoder();
 
     public QueryExecutor(ExchangeState state) {
         this.state = state;
         input = new InputBuffer(state);
+        accountPages = new AccountPages(state, reply);
         summaries = new SummaryQueries(state, reply);
         orderQueries = new OrderQueries(state, input, reply);
         bookQueries = new BookQueries(state, reply);
@@ -67,6 +71,8 @@ public final class QueryExecutor {
                 state.accounts.hasAccount(accountId)
                         ? summaries.describeAccount(accountId)
                         : reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
+            case AccountsQueryDecoder.TEMPLATE_ID ->
+                accountPages.listAccounts(input.wrapDecoder(accountsQuery, message));
             case OrdersQueryDecoder.TEMPLATE_ID ->
                 orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message));
             case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);

@@ -175,6 +175,7 @@ final class SummaryQueries {
                 .maxOpenInterestLots(MarketRecord.MAX_OPEN_INTEREST_LOTS.get(record))
                 .maxBasisPpm(MarketRecord.MAX_BASIS_PPM.get(record))
                 .minSourceCount(MarketRecord.MIN_SOURCE_COUNT.get(record))
+                .listingNumber(MarketRecord.LISTING_NUMBER.get(market.record))
                 .insuranceDrawn(fund.getDrawnAmount(market))
                 .indexTimeMs(RuleClocks.convertToLogTimeMs(state.global, MarketRecord.INDEX_TIME_MS.get(record)));
     }

@@ -118,7 +118,9 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     }
 
     private void pollDeposits(long cursor) {
-        List<RegistryFeed.Deposit> page = registry.getDeposits(cursor, PAGE_LENGTH).stream()
+        // A backlog takes one commit for each page.
+        int pageLength = cursor >= nextPageCursor ? Registry.MAX_PAGE_LENGTH : PAGE_LENGTH;
+        List<RegistryFeed.Deposit> page = registry.getDeposits(cursor, pageLength).stream()
                 .map(deposit -> new RegistryFeed.Deposit(deposit.number(), deposit.accountId(), deposit.amount()))
                 .toList();
         if (!page.isEmpty()) {
@@ -126,7 +128,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
             renewReceipt();
         }
         deposits = page;
-        nextPageCursor = deposits.size() == PAGE_LENGTH ? cursor + PAGE_LENGTH : Long.MAX_VALUE;
+        nextPageCursor = deposits.size() == pageLength ? cursor + pageLength : Long.MAX_VALUE;
         nextDepositPollNs = clock.nanoTime() + DEPOSIT_INTERVAL_NS;
         if (!deposits.isEmpty()) {
             wakeConsumer.run();
