@@ -12,6 +12,6 @@ Found by an independent model tester, on real processes.
 
 `SOL/USDT` keeps the base asset `SOL/`. CCXT placed, listed and cancelled orders as `SOL//USDT:USDT` on real processes, and another name would break such programs.
 
-**Cost.** Where two markets already collide, the CCXT symbol moves from the later to the earlier one. A market records no time of listing, so one that the SDK listed with an unused lower id took the name. Rules version 5 rejects such a listing, so skipped ids are lost, and id 2,048 is the last listing. A suffix derived from the symbol alone would have renamed markets in use.
+**Cost.** Where two markets already collide, the CCXT symbol moves from the later to the earlier one. A market records no time of listing, so one that the SDK listed with an unused lower id took the name. Rules version 5 at first rejected such a listing, so id 2,048 blocked all later ones. It now numbers the listings, and names follow that order. A suffix derived from the symbol alone would have renamed markets in use.
 
 **Test.** `MarketChangeTest.givesEachMarketItsOwnBaseAsset`, `keepsEachBaseAssetWhenLaterMarketsAreListed`.

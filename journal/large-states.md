@@ -1,0 +1,84 @@
+# Ten million accounts
+
+## Problem
+
+With a million accounts and 120 million orders, a snapshot of 3.4 GB took 75 to 80 s. Only 4,194,302 accounts could hold money,
+because one request carried all withdrawal leaves. The benchmark logged in once for each account.
+
+Unless stated, the figures are from a 32-core machine that other jobs kept at a load average of 10 to 110.
+
+## Withdrawal leaves
+
+| Option | Outcome |
+| --- | --- |
+| A sparse tree by account id | Not built. It changes the root, so the registry would serve two kinds of proof |
+| Upload the changed leaves | Not built. An operator that has restored lacks the base, so it needs a full upload too |
+| Pages of 4,096 leaves as rows of the registry | Not built. Its journal is never compacted |
+| The same pages, assembled in memory | Chosen. A page is a whole subtree, so roots and proofs are unchanged |
+
+An operator holds one page while it saves, and 64 while it uploads. A first withdrawal shifts all later pages, so a checkpoint costs up to
+12 bytes for each account that has withdrawn. The registry keeps them in one array, 806 MB at the limit, and its heap may now grow to 8 GiB.
+The largest divided upload that was run has 266,241 leaves.
+
+## Saving
+
+Most of those 80 s follow from the pace: 24 MiB/s for 20 s, and 100 MiB/s afterwards, with encoding and writing in series. The pace now comes from
+the state's size and a deadline of 20 s. A block counts a sixteenth while the log has been idle for 2 ms, which never applies at the reference load.
+Feedback from the mean sync time was not built, because a mean does not protect the tail.
+
+Tasks scan and sort parts of a table, and encode batches of 1,024 records. The snapshot thread cuts their bytes into chunks, so no format changed.
+The table has two alternating runs on the 1.07 GB snapshot of `large.toml`, in memory. Each reproduced the signed digest.
+
+| Step | Before, s | With four more threads, s |
+| --- | --- | --- |
+| Encode and hash 20 million orders | 4.6, 4.1 | 1.1, 1.1 |
+| 10 million accounts and their keys | 2.1, 2.5 | 1.2, 1.3 |
+| The whole state | 8.0, 8.1 | 3.2, 3.4 |
+
+Hashing stays on the snapshot thread, since it is four times as fast as the highest default pace.
+
+## Loading
+
+That snapshot loads in 6.0 and 6.3 s, of which the orders take 2.3 and 2.6 on 12 threads. Decoding the accounts, keys and positions
+in shared tasks gave 6.3 and 5.5 s, so it was dropped without a commit. The guess that decoding dominates was wrong: those
+sections fell only from 3.2 s to 2.9 and 2.5, and the rest is their serial insertion.
+
+## The benchmark
+
+| Obstacle | Change |
+| --- | --- |
+| One login for each account's final read | `AccountsQuery` lists them in pages. The whole final check takes 31 s |
+| Two round trips for each list of administration commands | 16 lists are in flight |
+| The deposits passed 2^59 units after 2.5 million accounts | An idle account gets the collateral of one order |
+| A commit for each 1,000 deposits | A backlog is fetched in pages of 10,000 |
+| The operators' deposit receipts filled their heaps | The replicated registry has none |
+
+The set-up then took 145 s, and positions and books 100 s. A checkpoint of 1.07 GB was registered after 19.3 s at 200,000 messages/s, and no promise was
+broken. Each operator had 11 GB resident. The run missed all its latency bounds, with a steady p99 of 169 ms and a send lag of 54 ms at a load average of 80.
+
+**Two failures of the run with 120 million orders remain unexplained.** Its `TimeoutException` can only have come from the controller's fixed limit of 180 s on a task.
+That is now a P8 violation in a report, but why a read went unanswered is unknown. Its gateways' links fell silent twice. Neither recurred in the run above, and
+three states of that size did not fit the available memory.
+
+## Gateways and archives
+
+In a run with 10 million accounts at 5,000 messages/s, an unchanged archive was 47 ms behind, with 3.7 GB resident and an index of 145 MB.
+
+A gateway derives a key's secret from its id, so it has no table of keys. It did keep the budget of every account that had ever logged in,
+and now evicts those without a connection or a debt. The tickers load their candles eight at a time over a session without a rate limit, where they
+waited 10 ms for each. Calls about a few markets read only those. Neither change was timed.
+
+The reserved price levels still cover 2^20 accounts. Sixteen for each of 2^26 accounts would exceed the limit on open orders.
+
+## Restarting all operators
+
+One run of `reference.toml` on an idle machine lost power twice. **Both required figures are missed.**
+
+| Step | 22 s after an epoch's end | 59 s after it |
+| --- | --- | --- |
+| From the launch until the state is loaded | 8.4 s | 7.8 s |
+| Replay | 7.4 s for 4.4 million messages | 15.7 s for 11.8 million |
+| Trading resumes, against 8 and 12 s | 16 s | 24 s |
+
+TLS handshakes took 10 CPUs during the first replay. After 10 s without a feed the gateways close their 10,000 subscribers, and a session without a
+connection did not share the probes of its thread. It now does: 200 sessions make at most 62 attempts in 3 s in `GatewaySearchTest`.
