@@ -50,6 +50,7 @@ public final class EventWriter {
     /** Exceeds the threshold by more than the longest record. */
     private static final int BUFFER_BYTES = 8 << 10;
 
+    private static final int VERSION_SHIFT = 24;
     private static final int RESULT_HEADER = MessageWriter.getHeader(ResultEncoder.TEMPLATE_ID);
     private static final int BOOK_EVENT_HEADER = MessageWriter.getHeader(BookEventEncoder.TEMPLATE_ID);
     private static final int TRADE_EVENT_HEADER = MessageWriter.getHeader(TradeEventEncoder.TEMPLATE_ID);
@@ -69,6 +70,15 @@ public final class EventWriter {
     private final BalanceEventEncoder balanceEvent = new BalanceEventEncoder();
     private OutputBuffer output = new OutputBuffer(0);
     private long endAddress;
+    private int messageVersion;
+
+    /** The header of a result in {@link #messageVersion}. Later fields are written past its end, where the next record overwrites them. */
+    private int resultHeader;
+
+    private int resultBlockLength;
+
+    /** False only if no buffered message has a field that {@link #messageVersion} lacks. */
+    private boolean needsDowngrade;
 
     public EventWriter(ExchangeState state, ExecutionCounters counters) {
         this.counters = counters;
@@ -82,27 +92,35 @@ public final class EventWriter {
         buffer = new UnsafeBuffer(bufferAddress, BUFFER_BYTES);
     }
 
+    /** It must begin each batch. */
     public void setOutput(OutputBuffer output) {
         this.output = output;
+        int version = RulesVersion.getMessageVersion(state.getRulesVersion());
+        if (version != messageVersion) {
+            messageVersion = version;
+            putInt(bufferAddress, RESULT_HEADER);
+            resultBlockLength = MessageVersions.downgradeMessage(buffer, 0, Messages.HEADER_BYTES + ResultEncoder.BLOCK_LENGTH, version) - Messages.HEADER_BYTES;
+            resultHeader = UnsafeApi.getInt(bufferAddress);
+        }
     }
 
     /** Passes the buffered records to the output. It must end each batch. */
     public void flushRecords() {
-        int version = RulesVersion.getMessageVersion(state.getRulesVersion());
-        output.appendRecords(
-                bufferAddress,
-                MessageVersions.downgradeRecords(buffer, 0, (int) (endAddress - bufferAddress), version));
+        int length = (int) (endAddress - bufferAddress);
+        output.appendRecords(bufferAddress, needsDowngrade ? MessageVersions.downgradeRecords(buffer, 0, length, messageVersion) : length);
+        needsDowngrade = false;
         endAddress = bufferAddress;
     }
 
     /** Appends a fixed-size message with a zeroed block, and returns its encoder, which is valid until the next message. */
     public <T extends MessageEncoderFlyweight> T beginMessage(T encoder, int route, int key) {
         long message = appendMessage(0, encoder.sbeBlockLength(), route, key) - Messages.HEADER_BYTES;
+        needsDowngrade = true;
         return MessageWriter.beginMessage(encoder, buffer, (int) (message - bufferAddress));
     }
 
     public void emitResult(int shardId, int sessionId, int connectionId, long record, int workCount) {
-        long block = appendMessage(RESULT_HEADER, ResultEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_GATEWAY, shardId);
+        long block = appendMessage(resultHeader, resultBlockLength, OutputRecord.ROUTE_GATEWAY, shardId);
 
         putInt(block + ResultEncoder.sessionIdEncodingOffset(), sessionId);
         putInt(block + ResultEncoder.connectionIdEncodingOffset(), connectionId);
@@ -266,6 +284,7 @@ public final class EventWriter {
         long message = endAddress + OutputRecord.HEADER_BYTES;
         putLong(endAddress, OutputRecord.packHeader(route, key, Messages.HEADER_BYTES + length));
         putInt(message, header);
+        needsDowngrade |= header >>> VERSION_SHIFT > messageVersion;
         endAddress = message + Messages.HEADER_BYTES + length;
         return message + Messages.HEADER_BYTES;
     }
