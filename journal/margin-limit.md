@@ -21,7 +21,7 @@ Two logs came from clusters of b9a7f895: `reference.toml` with 13,000 traders an
 | The same fields hold bounds or exact sums, and exact sums replay a ring of mark changes | Chosen. It needs no further byte of an account or position |
 
 An account replays the changes only if they do not outnumber its positions. Three and six times that limit took 1.13 and 1.21 of the time.
-A copy of the mark in `Market`, with one more prefetch stage in the scan, gained nothing and was dropped.
+A copy of the mark in `Market`, with one more prefetch stage in the scan, gained nothing and was dropped, as were sums in local variables.
 
 ## The scan
 
@@ -57,9 +57,13 @@ The profile is flat, with a quarter in the prefetch stages and no method above 3
 | Work deleted, as a bound | Time over b9a7f895's |
 | --- | --- |
 | The page cursors' trees | 1.04, beside 1.06 |
+| The positions' order lists with their trees | 0.99 and 1.00, beside 1.04 and 1.05 |
 | The fill check on entry | 1.03 |
 | Inlining of eleven rare methods | 1.02, 1.04 |
 
 Deleting the fill check first seemed to give 0.91. That build accepted other orders, so the translated ids no longer matched.
 
-Under rules version 4 the log takes 1.25, and took 1.23 to 1.28 before. About a fifth of the time converts each output to the earlier schema, which slows a new cluster's catch-up in an upgrade.
+With quotes, sub-accounts and fee tiers present, the log takes 1.02 to 1.05 in seven runs.
+
+Under rules version 4, in which a new cluster catches up during an upgrade, it took 1.21 to 1.28, because each result was converted to the earlier schema. Writing that form directly gives 1.06 and 1.07.
+One of about 70 restores for these runs lost a thread to a race on the store's list of regions, which is now replaced on each addition.

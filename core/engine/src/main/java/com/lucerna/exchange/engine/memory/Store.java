@@ -33,7 +33,9 @@ public final class Store {
     /** The work of the open view, whose walking thread is its owner. */
     public final SharedTasks viewTasks = new SharedTasks();
 
-    private final List<Region> regions = new ArrayList<>();
+    /** Each addition replaces the list, since other threads read it. */
+    private volatile List<Region> regions = List.of();
+
     private final List<Table> copiedTables = new ArrayList<>();
     private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES);
     private final Region sortBuffer = new Region("sort buffer", SORT_BUFFER_CAPACITY_BYTES);
@@ -45,10 +47,12 @@ public final class Store {
     private long poolStartPosition = 1;
     private long poolEndPosition = 1;
 
-    /** Reserves a region. All regions are created before the store is shared between threads. */
+    /** Reserves a region. Only the owning thread may call it. The end of a restore does so during {@link #populateAhead()}. */
     public Region createRegion(String name, long capacityBytes) {
         Region region = new Region(name, capacityBytes);
-        regions.add(region);
+        List<Region> newRegions = new ArrayList<>(regions);
+        newRegions.add(region);
+        regions = newRegions;
         return region;
     }
 

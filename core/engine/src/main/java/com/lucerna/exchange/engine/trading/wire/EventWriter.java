@@ -99,7 +99,9 @@ public final class EventWriter {
         if (version != messageVersion) {
             messageVersion = version;
             putInt(bufferAddress, RESULT_HEADER);
-            resultBlockLength = MessageVersions.downgradeMessage(buffer, 0, Messages.HEADER_BYTES + ResultEncoder.BLOCK_LENGTH, version) - Messages.HEADER_BYTES;
+            resultBlockLength = MessageVersions.downgradeMessage(
+                            buffer, 0, Messages.HEADER_BYTES + ResultEncoder.BLOCK_LENGTH, version)
+                    - Messages.HEADER_BYTES;
             resultHeader = UnsafeApi.getInt(bufferAddress);
         }
     }
@@ -107,7 +109,9 @@ public final class EventWriter {
     /** Passes the buffered records to the output. It must end each batch. */
     public void flushRecords() {
         int length = (int) (endAddress - bufferAddress);
-        output.appendRecords(bufferAddress, needsDowngrade ? MessageVersions.downgradeRecords(buffer, 0, length, messageVersion) : length);
+        output.appendRecords(
+                bufferAddress,
+                needsDowngrade ? MessageVersions.downgradeRecords(buffer, 0, length, messageVersion) : length);
         needsDowngrade = false;
         endAddress = bufferAddress;
     }
