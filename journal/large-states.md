@@ -82,3 +82,7 @@ One run of `reference.toml` on an idle machine lost power twice. **Both required
 
 TLS handshakes took 10 CPUs during the first replay. After 10 s without a feed the gateways close their 10,000 subscribers, and a session without a
 connection did not share the probes of its thread. It now does: 200 sessions make at most 62 attempts in 3 s in `GatewaySearchTest`.
+
+With that change, on the loaded machine and without CPU placement, trading resumed 8.8 s and about 9.5 s after the launch early in an epoch (load average 33 in the
+first run), and 20 s late in one (load average 135). These runs differ from the table's in machine and placement too, so they do not isolate the change.
+The late case needs a replay of 1.5 million messages/s or more beside the clients' load.
