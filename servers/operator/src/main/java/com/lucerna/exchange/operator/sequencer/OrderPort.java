@@ -194,8 +194,9 @@ public final class OrderPort extends FrameListener {
                 .probeId(probeId)
                 .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
         if (link.getAttachment() instanceof Shard shard && shard.isExcluded) {
-            // A shard of any release asks an operator in this role for nothing.
-            statusEncoder.role(OperatorRole.RECOVERING);
+            // A shard of any release asks an operator in this role for nothing, and refuses its clients with
+            // NO_MAJORITY.
+            statusEncoder.role(OperatorRole.RECOVERING).isElected(Flag.NO);
         }
         writer.send(link, statusEncoder);
     }

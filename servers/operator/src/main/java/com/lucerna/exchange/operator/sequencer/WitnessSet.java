@@ -115,7 +115,7 @@ public final class WitnessSet {
         sendRecord();
         Set<Integer> retained = selectGateways(index -> excluded.contains(index) && !canReadmit(index));
         Set<Integer> extended = selectGateways(index -> retained.contains(index) || isSilent(index));
-        Set<Integer> next = 2 * extended.size() < gatewayCount ? extended : retained;
+        Set<Integer> next = canExclude(extended) ? extended : retained;
         if (!next.equals(excluded) && appender.hasCapacity() && !sequencer.isLogStalled(nowNs)) {
             appendChange(next, state.getTimeMs());
         }
@@ -123,6 +123,16 @@ public final class WitnessSet {
 
     private boolean isSilent(int gatewayIndex) {
         return silencesNs[gatewayIndex] >= SILENCE_TIMEOUT_NS;
+    }
+
+    /**
+     * Returns whether a majority of the gateways remains that answers now and has stored {@code sentRecord}, which gateways of earlier
+     * releases cannot. Otherwise the exclusion would help no recovery, and no gateway might confirm the readmission.
+     */
+    private boolean canExclude(Set<Integer> gatewayIndexes) {
+        return isMajorityWithout(shard -> gatewayIndexes.contains(shard.getGatewayIndex())
+                || !shard.isHeard
+                || !shard.exclusionRecord.equals(sentRecord));
     }
 
     /** The shards of a gateway share one record, so the reply of any shows that the gateway has replaced an earlier one. */

@@ -9,15 +9,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches execute once a majority has received them. Slow disks keep them uncommitted while the faults happen. */
 class ExecutionDuringSyncTest {
     private static final long EPOCH_LENGTH_MS = 2_000;
     private static final long SYNC_DELAY_MS = 15;
 
-    @Test
-    void pausesAndPartitionsNeverCauseARestore() {
-        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+    @ParameterizedTest(name = "operatorCount={0}")
+    @ValueSource(ints = {3, 5})
+    void pausesAndPartitionsNeverCauseARestore(int operatorCount) {
+        assertPasses(operatorCount, EPOCH_LENGTH_MS, simulation -> {
             simulation.workload.setTrading(true);
             Runnable restoreDisks = injectOnAll(simulation, operator -> operator.slowDisks(SYNC_DELAY_MS, 0));
             for (int round = 0; round < 12; round++) {

@@ -2,13 +2,20 @@ package com.lucerna.exchange.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ExclusionNoticeDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OutputsDecoder;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
+import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,19 +23,22 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** Gateway 0 is excluded from the witnesses in each test. */
+/** In each test, gateway 0 is silent for long enough to be excluded from the witnesses. */
 class WitnessSetTest {
     private static final Set<Short> OUTPUT_TEMPLATE_IDS =
             Set.of(OutputsDecoder.TEMPLATE_ID, StreamRecordsDecoder.TEMPLATE_ID, LinkReplyDecoder.TEMPLATE_ID);
 
+    private static Shape createShape(int operatorCount) {
+        return new Shape(operatorCount, List.of(1, 2, 1), 2_000, 100_000, 300_000, 16 << 20, 40);
+    }
+
     private static void assertPasses(int operatorCount, Consumer<Simulation> script) {
-        Scripts.assertPassesUntraced(
-                new Shape(operatorCount, List.of(1, 2, 1), 2_000, 100_000, 300_000, 16 << 20, 40), simulation -> {
-                    simulation.waitUntilHealthy();
-                    simulation.workload.setTrading(true);
-                    script.accept(simulation);
-                    new Sites(simulation).waitForAllWitnesses();
-                });
+        Scripts.assertPassesUntraced(createShape(operatorCount), simulation -> {
+            simulation.waitUntilHealthy();
+            simulation.workload.setTrading(true);
+            script.accept(simulation);
+            new Sites(simulation).waitForAllWitnesses();
+        });
     }
 
     private static Runnable injectOnOtherGateways(Simulation simulation, Function<GatewayServer, Runnable> fault) {
@@ -97,6 +107,61 @@ class WitnessSetTest {
             simulation.runForMs(1_000);
             assertThat(frameCount).hasValue(0);
             heal.run();
+        });
+    }
+
+    @Test
+    void gatewayThatFailedFirstServesAloneAfterAnOutageOfAll() {
+        assertPasses(3, simulation -> {
+            Runnable startFirst = simulation.gateways.getFirst().kill();
+            simulation.runForMs(4_500);
+            Runnable startOthers = injectOnOtherGateways(simulation, GatewayServer::cutPower);
+            simulation.runForMs(2_000);
+            startFirst.run();
+            assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
+            startOthers.run();
+        });
+    }
+
+    /** Gateways of earlier releases ignore the notice. */
+    @Test
+    void gatewayServesAgainIfTheOthersStoreNoRecord() {
+        Scripts.assertPassesUntraced(createShape(3), RulesVersion.V4, simulation -> {
+            simulation.environment.fabric().dropFrames(MessageWriter.getHeader(ExclusionNoticeDecoder.TEMPLATE_ID));
+            simulation.workload.setTrading(true);
+            Upgrades.runUpgrade(simulation, Upgrades.HandoffFault.NONE, Upgrade.Step.GREEN_ACTIVE, 0);
+            Runnable startFirst = simulation.gateways.getFirst().kill();
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            AtomicLong frameCount = countOutputFrames(simulation);
+            startFirst.run();
+            simulation.runForMs(2_000);
+            assertThat(frameCount).hasPositiveValue();
+        });
+    }
+
+    /** {@code OVERLOADED} would keep a session at this gateway. */
+    @Test
+    void excludedGatewayRefusesOrdersWithNoMajority() {
+        Scripts.assertPassesUntraced(createShape(3), simulation -> {
+            simulation.waitUntilHealthy();
+            List<Host> gatewayHosts = simulation.listGatewayHosts();
+            Runnable healClients =
+                    simulation.injector.partitionHosts(simulation.workload.getHosts(), gatewayHosts.subList(1, 3));
+            Runnable healExcluded = simulation.injector.partitionHosts(
+                    gatewayHosts.subList(0, 1), simulation.getActiveCluster().listHosts());
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            Runnable startOthers = injectOnOtherGateways(simulation, GatewayServer::kill);
+            healExcluded.run();
+            simulation.runForMs(500);
+            for (int traderIndex = 0; traderIndex < simulation.gateways.size(); traderIndex++) {
+                simulation.workload.sendOrders(traderIndex, new OrderRequest().setLimit(1, Side.BUY, 9_900, 1), 1);
+            }
+            simulation.runForMs(1_000);
+            assertThat(simulation.workload.listRefusalReasons())
+                    .contains(Refusal.NO_MAJORITY)
+                    .doesNotContain(Refusal.OVERLOADED);
+            healClients.run();
+            startOthers.run();
         });
     }
 
