@@ -1,0 +1,109 @@
+# The slowest log
+
+**Problem.** Since [the release rule](release-rule.md), a result waits for the slowest of all logs. The reference p99 was 2.0 to 4.1 ms,
+against a requirement of 0.9 of Aeron's.
+
+A temporary build wrote the time of each append, sync, verification and release to shared memory, with an eighth of the messages at the gateway and
+the client. A script changed the setting under test every 0.28 s, in random order. All cluster runs had 200,000 messages/s on an otherwise idle machine with 32 CPUs.
+On each fresh machine the first minutes had 0.7 to 2.5 CPUs of steal ("busy host"), and later ones almost none ("quiet host"). Compare figures only within a table.
+
+## Where the time goes
+
+Means in µs over the messages near a percentile, on a quiet host, with an archive and 4 million orders.
+
+| Stage | Before, p50 | Before, p99 | After, p50 | After, p99 |
+| --- | --- | --- | --- | --- |
+| Client to gateway | 25 | 167 | 24 | 52 |
+| Gateway to append | 64 | 243 | 61 | 113 |
+| Append to a majority's hash | 153 | 392 | 137 | 467 |
+| Append to two disks | 401 | 1,121 | 450 | 997 |
+| Append to three disks | 520 | 2,279 | 546 | 1,231 |
+| Append to verified | 567 | 1,591 | 589 | 1,439 |
+| Verified to released | 53 | 900 | 45 | 83 |
+| Gateway to client | 42 | 232 | 34 | 75 |
+
+## Causes, and what each change gained
+
+**The fallback made a slow sync worse.** After 1 ms without the last disk, every gateway synced, on the disk that was already slow. An earlier
+comparison between runs had lost this effect in the steal. On a busy host, with times in ms:
+
+| Wait for the last operator | Gateway syncs a second | p50 | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| 1 ms | 704 | 1.11 | 8.1 | 16.3 |
+| 5 ms | 87 | 1.11 | 5.4 | 10.0 |
+| None, which is unsafe | 78 | 0.90 | 7.6 | 15.9 |
+
+The leader now waits 4 ms for one entry, and not at all while the mean lag exceeds 1 ms, so a distant operator still delays nothing.
+
+**One writer of three was starved.** The kernel divides a session's share among its runnable threads, so the polling threads leave little for a
+writer. Near the p99 the third disk came 1.0 ms after the second on a quiet host, and 0.3 ms with `SCHED_FIFO`. An [earlier test](cpu-placement.md)
+of that policy had found no difference, when results waited for two disks only. A gateway's sync thread was starved in the same way: with an archive its p99 of
+26 ms closed the release window. With `SCHED_FIFO` it was 1.8 ms, in another run.
+
+**Real-time priority lengthens the median sync.** The kernel sends one flush at a time, from a worker on the CPU that takes the interrupt. Three
+logs take turns, with 0.9 to 1.0 flushes a sync, so a sync lasts three flushes. A real-time writer on that CPU runs ahead of the worker. I expected writers on other CPUs to
+avoid that, as they did in a C program (111 against 159 µs). In the cluster their syncs were no shorter. Times are in µs; the busy host's run had three gateways instead of four.
+
+| Writers | Sync p50 / p99, quiet | Order p50 / p99, quiet | Order p50 / p99, busy |
+| --- | --- | --- | --- |
+| Normal priority, as before | 241 / 783 | 831 / 2,525 | 1,037 / 4,258 |
+| Nice value of -20 | 236 / 658 | 772 / 2,135 | 1,012 / 3,892 |
+| **`SCHED_FIFO`** | 299 / 551 | 810 / 1,801 | 1,002 / 3,613 |
+| The same, each on its engine's CPU | 303 / 509 | 820 / 1,642 | 986 / 3,900 |
+| The same, each on its consensus thread's CPU | 301 / 516 | 979 / 1,804 | 1,223 / 4,434 |
+
+The engine's CPU gave no consistent gain, and the engine limits the highest rate, so the writers stay on the interrupt's CPU.
+
+**The archive** wrote and discarded in bursts: single discards stopped the disk for 12 ms. RocksDB's self-tuning rate limiter and its paced deletion
+now spread both. With that, the longer wait and `SCHED_FIFO` together, the p99 with an archive went from 2.8 to 2.1 and 1.7 ms, and the p99.9 from 12.2 to 5.6 and 4.2 ms, on
+three quiet hosts. The pacing was not timed alone. No CPU claim was lost to the archive, so its priority was not lowered.
+
+## What gained nothing
+
+Three writers in C, on the interrupt's CPU unless stated. Times are in µs, from a random instant until all three logs cover it.
+
+| Writers | Sync, p50 | All, p50 | All, p99 |
+| --- | --- | --- | --- |
+| `O_DIRECT` and `O_DSYNC` | 168 | 327 | 665 |
+| No flush, which is not durable | 75 | 145 | 243 |
+| Without the inode write that ext4 adds each tick when it has no journal | 180 | 344 | 761 |
+| Linux AIO for the write, each on a CPU of its own | 209 | 410 | 752 |
+| Started together | 157 | 284 | 507 |
+| Started together, with one flush for all | 129 | 229 | 401 |
+| Another machine: one, two and three syncs in flight each | 180, 266, 292 | 366, 496, 504 | 783, 1,067, 1,201 |
+
+One flush for all would need the operators of one machine to trust each other's syncs, and would help no real deployment. Segments filled with zeros
+or with random bytes made no difference. Nor, in the cluster, did a time slice of 100 µs for the writers, an idle-priority thread against halts, staggered syncs of the gateways,
+at least 60 µs between appends, two entries in flight, or polling without `sched_yield`. Most of those were tried only on a busy host, which hides a small gain.
+
+**Much of the rest is outside the guest.** With 24 other CPUs spinning, the same C program had a p99 of 1.5 to 3.6 ms instead of 0.65 to 0.72. In the cluster,
+messages with no other I/O near them had a p99 of 1.97 ms, against 2.10 for all.
+
+## Five operators
+
+Followers executed at the leader's commit notice, a second round trip. They now send each other receipts, at intervals of an eighth of the commit delay, from 150 µs to 1 ms.
+A receipt is an `AppendReply`, which earlier releases ignore on a follower, so no schema changed. With round trips of 10, 30 and 36 ms and syncs of 0.3 ms, the simulated median
+in the leader's site is 11.5 ms, as with three operators. It was 21.4 ms. No gateway sync has to overlap for that, because the leader never waits for the distant site.
+
+## Tests that the new timing exposed
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `RandomizedRaftTest`, seed 119 | A log reset pruned beyond the durable index, which the real log ignores | It prunes to the durable index |
+| `StarvationTest`, 1 of 30 seeds | The leader froze just as the election timeout fell from 400 to 100 ms, and the deadline kept the old value | The deadline falls too |
+| `CancelOnDisconnectTest.slowLogDoesNotDelayTheCancel`, 13 of 30 seeds, and 9 with the old wait | Two random syncs could exceed the 700 ms after which the log counts as stalled | Each sync takes 300 ms, the former mean |
+
+The last two pass on all 30 seeds now.
+
+## Result
+
+One run each, in this order, on one quiet host, with the temporary build. Times are in ms. **The requirement is missed:** the p99 is 1.3 times Aeron's.
+
+| Run | Steal, s | p50 | p99 | p99.9 | Maximum |
+| --- | --- | --- | --- | --- | --- |
+| Five operators, 4 million orders, 30 s | 0.6 | 1.04 | 2.43 | 31 | 62 |
+| With an archive, 4 million orders, 35 s | 0.3 | 0.76 | 1.74 | 4.2 | 8.9 |
+| `reference.toml` with a fresh seed, untraced | 1.9 | 0.81 | 1.76 | 16.6 | 74 |
+| Aeron with bursts, two runs | | 0.82, 0.82 | 1.30, 1.40 | 4.9, 2.2 | 12, 10 |
+
+Ten of the reference run's 120 seconds had a maximum of 19 to 74 ms. Their cause is unknown; no safepoint of an operator or a gateway exceeded 6.5 ms.
