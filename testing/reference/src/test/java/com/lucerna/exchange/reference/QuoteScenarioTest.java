@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mass quotes, their protection, and cancel scopes. A is the maker. Quote prices are ticks, and the mark is 10,000. */
 final class QuoteScenarioTest extends ScenarioSupport {
@@ -149,6 +151,26 @@ final class QuoteScenarioTest extends ScenarioSupport {
         assertThat(takeCancelReasons()).hasSize(41).containsOnly(OrderReason.DISCONNECT);
         assertThat(describeBook()).isEqualTo("1@99 |");
         assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(3);
+    }
+
+    /** The bid is below or above the first old ask. */
+    @ParameterizedTest
+    @ValueSource(ints = {99, 102})
+    void ladderAfterAReconnectReplacesTheInvalidatedQuotes(int bidPrice) {
+        LoginOutputDecoder login = driver.logInKey(A, true);
+        driver.sendCommand(A, QuoteMessages.encodeDisconnectScope(DisconnectScope.SESSION, /* sparesStops= */ false));
+        sendCommands(A, 200, _ -> new OrderRequest(2, Side.SELL, 1, 10_400).encodeCommand());
+        sendQuotes(1, NO_LEVELS, createAsks(64));
+        driver.executeInputs(Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false));
+        driver.advanceTime(1_000);
+        driver.logInKey(A, true);
+
+        ResultDecoder result = sendQuotes(1, new int[] {100 * bidPrice, 1}, new int[] {10_300, 1});
+        driver.drainPendingWork();
+
+        assertThat(describeBook()).isEqualTo("1@" + bidPrice + " | 1@103");
+        assertThat(result.value()).isEqualTo(66);
+        assertThat(takeCancelReasons()).hasSize(264).containsOnly(OrderReason.DISCONNECT);
     }
 
     @Test

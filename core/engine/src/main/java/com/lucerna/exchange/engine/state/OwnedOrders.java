@@ -69,7 +69,13 @@ public final class OwnedOrders {
         return OrderExtensionRecord.SESSION_ID.get(knownOrders.getExtension(order));
     }
 
-    /** Stores the group's quotes on one side that are neither voided nor invalidated, by order id, and returns their count. */
+    /** Returns whether an open order is a quote of the group that its protection has not invalidated. Its session may have. */
+    public boolean isCurrentQuote(long order, int groupKey) {
+        return OrderExtensionRecord.GROUP_KEY.get(knownOrders.getExtension(order)) == groupKey
+                && !isInvalidatedByGroup(order);
+    }
+
+    /** Stores the group's {@link #isCurrentQuote current} quotes on one side that are not voided, by order id, and returns their count. */
     public int listQuotes(long group, long position, int marketId, int side, long[] quotes) {
         long owner = packGroupOwner(QuoteGroupRecord.KEY.get(group), QuoteGroupRecord.GENERATION.get(group));
         int count = ordersByOwner.listValues(

@@ -71,7 +71,7 @@ final class Quoting {
 
         int sessionId = session.getOwnerId(TriggerKind.NONE);
         List<Order> quotes = account.findRestingOrders(market)
-                .filter(order -> group.equals(order.quoteGroup) && order.isActive())
+                .filter(order -> group.equals(order.quoteGroup) && !order.isVoided && !order.isInvalidatedByGroup)
                 .toList();
         List<Order> unusedQuotes = new ArrayList<>(quotes);
         assignQuotes(
@@ -90,7 +90,8 @@ final class Quoting {
 
         long oldSequence = market.sequence;
         unusedQuotes.sort(Comparator.comparing(quote -> quote.side));
-        unusedQuotes.forEach(quote -> registry.removeOrder(quote, OrderReason.CANCEL_REQUESTED));
+        unusedQuotes.forEach(quote -> registry.removeOrder(
+                quote, quote.isInvalidatedBySession ? OrderReason.DISCONNECT : OrderReason.CANCEL_REQUESTED));
         boolean areAsksFirst = !bids.isEmpty()
                 && market.findReachedOrders(Side.BUY, bids.getFirst().priceTicks)
                         .findAny()
@@ -122,8 +123,10 @@ final class Quoting {
         for (Level level : levels) {
             if (level.quote == null) {
                 level.quote = unusedQuotes.stream()
-                        .filter(quote ->
-                                quote.side == level.side && quote.sessionId == sessionId && fits.test(level, quote))
+                        .filter(quote -> quote.side == level.side
+                                && quote.sessionId == sessionId
+                                && quote.isActive()
+                                && fits.test(level, quote))
                         .findFirst()
                         .orElse(null);
                 unusedQuotes.remove(level.quote);

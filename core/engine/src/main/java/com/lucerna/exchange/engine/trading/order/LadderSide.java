@@ -62,7 +62,7 @@ final class LadderSide {
             addedLots -= OrderRecord.getRemainingLots(quote);
             if (level >= 0
                     && levelQuotes[level] == NO_RECORD
-                    && ownedOrders.getSessionId(quote) == sessionId
+                    && isReusable(quote, sessionId)
                     && (lots[level] <= OrderRecord.getRemainingLots(quote)
                             || OrderRecord.FILLED_LOTS.get(quote) == 0)) {
                 levelQuotes[level] = quote;
@@ -76,14 +76,16 @@ final class LadderSide {
             while (level < levelCount && levelQuotes[level] != NO_RECORD) {
                 level++;
             }
-            if (level < levelCount
-                    && ownedOrders.getSessionId(quote) == sessionId
-                    && OrderRecord.FILLED_LOTS.get(quote) == 0) {
+            if (level < levelCount && isReusable(quote, sessionId) && OrderRecord.FILLED_LOTS.get(quote) == 0) {
                 levelQuotes[level] = quote;
             } else {
                 removedQuotes[removedCount++] = quote;
             }
         }
+    }
+
+    private boolean isReusable(long quote, int sessionId) {
+        return ownedOrders.getSessionId(quote) == sessionId && !ownedOrders.isInvalidated(quote);
     }
 
     /** Returns whether the level joins the back of a queue, and so must pass the entry checks. */

@@ -81,7 +81,7 @@ final class QuoteChecks {
      *
      * @param addedCount the change in the number of quotes on both sides
      */
-    ResultCode checkEntry(LadderSide ladder, int accountId, long group, Market market, int addedCount) {
+    ResultCode checkEntry(LadderSide ladder, int accountId, int groupKey, Market market, int addedCount) {
         int bestLevel = 0;
         while (bestLevel < ladder.levelCount && !ladder.isEntering(bestLevel)) {
             bestLevel++;
@@ -90,6 +90,8 @@ final class QuoteChecks {
             return ResultCode.OK;
         }
         long account = state.accounts.getAccount(accountId);
+        // The check of the other side may have freed the group with its last voided quote.
+        long group = state.quoteGroups.getGroup(groupKey);
         if (QuoteGroups.isFrozen(group, state.getSteadyMs())) {
             return ResultCode.QUOTES_FROZEN;
         }
@@ -122,7 +124,7 @@ final class QuoteChecks {
                 || !passesFillChecks(ladder, position, market)) {
             return ResultCode.INSUFFICIENT_MARGIN;
         }
-        return tryClearBook(market, side, bestTicks, group) ? ResultCode.OK : ResultCode.POST_ONLY_WOULD_CROSS;
+        return tryClearBook(market, side, bestTicks, groupKey) ? ResultCode.OK : ResultCode.POST_ONLY_WOULD_CROSS;
     }
 
     private ResultCode checkRisk(LadderSide ladder, int accountId, long position, Market market) {
@@ -161,21 +163,20 @@ final class QuoteChecks {
     }
 
     /**
-     * Removes the lapsed orders that {@code priceTicks} reaches, and returns whether only quotes of the group are left among
-     * those. The mass quote moves or removes these.
+     * Removes the lapsed orders that {@code priceTicks} reaches, and returns whether only planned quotes are left among those.
+     * It removes no planned quote, because the plan holds its address.
      */
-    private boolean tryClearBook(Market market, int side, int priceTicks, long group) {
+    private boolean tryClearBook(Market market, int side, int priceTicks, int groupKey) {
         BookSide book = market.getBook(Sides.getOpposite(side));
         long order = book.isReachedBy(priceTicks) ? book.findFirstOrder(book.getBestLevelId()) : NO_RECORD;
         while (order != NO_RECORD && !book.isWorsePrice(OrderRecord.PRICE_TICKS.get(order), priceTicks)) {
             long nextOrder = book.findNextOrder(order);
-            if (state.openOrders.isVoidedOrExpired(order, RuleClocks.getConfirmedMs(state))) {
-                if (!budget.claimExtraRemoval()) {
+            if (!state.ownedOrders.isCurrentQuote(order, groupKey) || state.openOrders.isVoided(order)) {
+                if (!state.openOrders.isVoidedOrExpired(order, RuleClocks.getConfirmedMs(state))
+                        || !budget.claimExtraRemoval()) {
                     return false;
                 }
                 remover.removeVoidedOrExpired(order, market);
-            } else if (!QuoteGroups.isPresent(group) || state.ownedOrders.getGroup(order) != group) {
-                return false;
             }
             order = nextOrder;
         }

@@ -72,9 +72,9 @@ public final class QuoteCommands {
         bids.planChanges(group, position, market.id, sessionId);
         asks.planChanges(group, position, market.id, sessionId);
         int addedCount = bids.addedCount + asks.addedCount;
-        code = checks.checkEntry(bids, accountId, group, market, addedCount);
+        code = checks.checkEntry(bids, accountId, groupKey, market, addedCount);
         if (code == ResultCode.OK) {
-            code = checks.checkEntry(asks, accountId, group, market, addedCount);
+            code = checks.checkEntry(asks, accountId, groupKey, market, addedCount);
         }
         if (code != ResultCode.OK) {
             return code;
@@ -111,7 +111,11 @@ public final class QuoteCommands {
 
     private int removeQuotes(LadderSide ladder, Market market) {
         for (int i = 0; i < ladder.removedCount; i++) {
-            remover.removeOrder(ladder.removedQuotes[i], market, OrderReason.CANCEL_REQUESTED);
+            long quote = ladder.removedQuotes[i];
+            remover.removeOrder(
+                    quote,
+                    market,
+                    state.ownedOrders.isInvalidated(quote) ? OrderReason.DISCONNECT : OrderReason.CANCEL_REQUESTED);
         }
         return ladder.removedCount;
     }
