@@ -60,3 +60,8 @@ The leader kept 6 batches in flight while a risk scan was pending or a price rep
 otherwise 64. With scan slices an eighth of the size that limit was most of a scan's cost. One rule on the last execution
 time replaced the three, and with them `SliceCounter` and a hint from the input validator. It was not timed apart from the
 smaller slices.
+
+## Independent test with four and five operators
+A model tester simulated a bare majority that executes entries, of which a part then loses them with its power and elects a leader with the others.
+In 802 of 840 such rounds, on 210 seeds, the old leader dropped its state. No check of results, reads, feeds or checkpoints failed, and the cluster always healed.
+Pauses and partitions alone cause no restore with five operators either (`ExecutionDuringSyncTest`).

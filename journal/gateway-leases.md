@@ -46,3 +46,7 @@ A kill cancelled after 0.82 to 0.86 s, or 1.59 s under rules 3, and a silence af
 
 Two results follow the manual and stay. After a pause of all gateways and operators for 6 s, an SDK that awaited a reply had closed its connection, so its `Absence` cancelled orders that rules version 4 keeps.
 An SDK with no request or subscription does not notice a paused gateway, and loses its orders with the lease.
+
+A second model tester reviewed the change of `slowLogDoesNotDelayTheCancel` from random syncs of up to 600 ms to constant ones of 300 ms. The old test was wrong: its case with a
+power loss failed for 14 of 30 seeds. In 11 the orders were cancelled in time, but a few others were refused with `OVERLOADED`. In 3 the leader took its disk for stalled and
+transferred leadership, which stops the lease. The new test passes all 30, and both cases fail if the lease stops after 250 ms of each sync.

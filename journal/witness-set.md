@@ -47,3 +47,17 @@ Searches from an empty log with any number of outages were stopped at 60 million
 - While an excluded gateway is the only one of three that runs, orders are refused. It used to serve. The other two may still hold records that name it.
 - A restart in the 5 s before the exclusion still waits for the site, or for `declare-lost`.
 - With three gateways or more, each syncs one record in each term. The order path gains one comparison of two sets for each entry.
+
+## Independent test
+
+A model tester ran three sites on real processes at 300 messages a second, and compared each acknowledgment with the final state. It tried gateways of b9a7f895,
+slow rolling restarts, two silent gateways in turn, and handoffs with an excluded gateway to rules 5, 4 and 5. Nothing was lost.
+
+| Find | Fix | Test in `WitnessSetTest` |
+| --- | --- | --- |
+| Among gateways of b9a7f895, one that paused or restarted for over 5 s stayed excluded until another was upgraded | An exclusion needs a remaining majority that has stored the leader's record | `gatewayServesAgainIfTheOthersStoreNoRecord` |
+| If all gateways failed within 5 s, the first was excluded, and could not serve alone | That majority must also answer at that moment | `gatewayThatFailedFirstServesAloneAfterAnOutageOfAll` |
+| An excluded gateway refused orders with `OVERLOADED`, which moves no session | `NO_MAJORITY` | `excludedGatewayRefusesOrdersWithNoMajority` |
+
+After the fixes, 150 simulator seeds with a lost disk during a readmission passed, and 150 with faulty handoffs and a silent gateway. They had 3 to 5 gateways.
+The first cost above stays: to serve there is the model's readmission without a confirmation.
