@@ -49,6 +49,19 @@ The first version set levels under rules version 4 too, which the replay's count
 The stress benchmark runs until no work is pending, so the earlier figure includes the scans of later price updates. The margin sums and the levels were not timed apart, except that
 under rules version 4, which has no levels, the margin-limit log takes 0.68. On that log 37% of the time is still the one evaluation of each account after a price update.
 
+## On a cluster
+
+**Both goals are missed:** a million messages a second at the margin limit, and 100,000 liquidations in 5 s with a worst second of 25 ms. Each row is one run of ec68f255 on 32 cores that ran nothing else,
+and no run broke a promise. No earlier build ran these workloads.
+
+| Workload | Result | Steal |
+| --- | --- | --- |
+| `margin-limit.toml`, 25 s at 1,000,000/s | 595,000/s acknowledged and 41% refused. The generator's send lag had a p99 of 25 s | 113 s |
+| The same at 600,000/s | Nothing refused, 95,000 fills/s. The worst second's p99 was 987 ms, and that of the send lag 795 ms | 4 s |
+| `crash.toml` with 220,000 leveraged offline accounts | 106,795 breached and 57,831 bankrupt. `liquidation_s` 6.9, worst second 344 ms, 0.3% refused, full feed p99 1.35 s | 43 s |
+
+The generator falls behind in the first two, so they do not show the cluster's limit. The crash's latency was not traced. On the loaded machine, at 50,000/s, a similar crash took 9.8 s with a worst second of 127 ms.
+
 ## The ordinary path
 
 **The goal of 0.85 of b9a7f895's time is missed,** and its redesign was not built: arrays in place of the positions' order lists, and recent orders addressed by id.
