@@ -46,7 +46,7 @@ public interface Engine extends AutoCloseable {
      */
     int query(int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset);
 
-    /** Returns whether the reply to {@code query} may show orders that a mass cancel has yet to remove from a book. */
+    /** Returns whether the reply to {@code query} may show orders that a mass cancel, a disconnect or quote protection has yet to remove from a book. */
     boolean readsVoidedOrders(DirectBuffer query, int offset, int length);
 
     /** Returns the version of the rules that the next batch runs under. */
@@ -101,7 +101,7 @@ public interface Engine extends AutoCloseable {
     /** Returns the first account from {@code minAccountId} on, or -1. */
     int findAccountId(int minAccountId);
 
-    /** Returns the first account from {@code minAccountId} on with orders that a mass cancel has yet to remove, or -1. */
+    /** Returns the first account from {@code minAccountId} on with orders that a mass cancel, a disconnect or quote protection has yet to remove, or -1. */
     int findAccountWithVoidedOrders(int minAccountId);
 
     /**

@@ -159,7 +159,7 @@ final class QuoteScenarioTest extends ScenarioSupport {
     void ladderAfterAReconnectReplacesTheInvalidatedQuotes(int bidPrice) {
         LoginOutputDecoder login = driver.logInKey(A, true);
         driver.sendCommand(A, QuoteMessages.encodeDisconnectScope(DisconnectScope.SESSION, /* sparesStops= */ false));
-        sendCommands(A, 200, _ -> new OrderRequest(2, Side.SELL, 1, 10_400).encodeCommand());
+        sendCommands(A, 200, _ -> createOrder(Side.SELL, 1, 104).encodeCommand());
         sendQuotes(1, NO_LEVELS, createAsks(64));
         driver.executeInputs(Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false));
         driver.advanceTime(1_000);

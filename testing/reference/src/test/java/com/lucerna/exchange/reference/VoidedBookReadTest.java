@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.BookQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectScope;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.ProductionExecutor;
 import com.lucerna.exchange.reference.driver.Queries;
+import com.lucerna.exchange.reference.driver.QuoteMessages;
 import com.lucerna.exchange.reference.driver.TestGenesis;
 import java.util.Collections;
 import java.util.List;
@@ -112,6 +117,46 @@ final class VoidedBookReadTest {
 
             assertThat(readsVoidedOrders(Queries.encodeDepth(1, 0))).isTrue();
             assertThat(readsVoidedOrders(Queries.encodeDepth(2, 0))).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"QUOTE_PROTECTION", "DISCONNECT"})
+    void noReadShowsInvalidatedQuotes(OrderReason reason) {
+        try (var driver = new ExchangeDriver(executor)) {
+            driver.createTraders(List.of(2, 3), 1_000_000_000_000L);
+            driver.administerExchange(new MarketParameters(1).encodeCommand(), new MarketParameters(2).encodeCommand());
+            driver.sendCommand(2, Commands.encodePriceReport(Map.of(1, 100L, 2, 100L)));
+            for (int frameIndex = 0; frameIndex < 10; frameIndex++) {
+                driver.executeInputs(driver.encodeNextRequests(
+                        3, Collections.nCopies(200, new OrderRequest(1, Side.SELL, 1, 100).encodeCommand())));
+            }
+            LoginOutputDecoder login = driver.logInKey(2, true);
+            int[] asks = IntStream.range(100, 164)
+                    .flatMap(ticks -> IntStream.of(ticks, 1))
+                    .toArray();
+            driver.sendCommand(
+                    2, QuoteMessages.encodeDisconnectScope(DisconnectScope.SESSION, /* sparesStops= */ false));
+            driver.sendCommand(2, QuoteMessages.encodeProtection(0, 1_000, 0, 1, 0));
+            driver.sendCommand(2, QuoteMessages.encodeMassQuote(2, 0, new int[0], asks));
+            if (reason == OrderReason.DISCONNECT) {
+                driver.executeInputs(Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false));
+                driver.advanceTime(1_000);
+            } else {
+                driver.sendCommand(3, new OrderRequest(2, Side.BUY, 1, 100).encodeCommand());
+            }
+
+            assertThat(driver.queryAccount(2).openOrderCount()).isZero();
+            assertThat(executor.getEngine().findAccountWithVoidedOrders(0)).isEqualTo(2);
+            assertThat(readsVoidedOrders(Queries.encodeDepth(2, 0))).isTrue();
+            assertThat(readsVoidedOrders(Queries.encodeDepth(1, 0))).isFalse();
+
+            // The 2,000 voided orders of market 1 get only every other batch.
+            driver.sendCommand(3, Commands.encodeMassCancel(0, SideFilter.BOTH));
+            IntStream.range(0, 8).forEach(_ -> driver.executeInputs());
+            assertThat(driver.queryMarket(2).restingOrderCount()).isZero();
+            assertThat(readsVoidedOrders(Queries.encodeDepth(2, 0))).isFalse();
+            assertThat(executor.getEngine().findAccountWithVoidedOrders(0)).isEqualTo(3);
         }
     }
 

@@ -157,7 +157,7 @@ final class TradingEngine implements Engine {
 
     @Override
     public int findAccountWithVoidedOrders(int minAccountId) {
-        return state.openOrders.findAccountWithVoidedOrders(minAccountId);
+        return state.openOrders.findAccountWithCancelledOrders(minAccountId);
     }
 
     @Override

@@ -70,7 +70,7 @@ public final class GlobalRecord {
     static final Field.Int64 STEP_MS = LAYOUT.addInt64("stepMs");
     /** The last order id before that step. */
     static final Field.Int64 STEP_ORDER_ID = LAYOUT.addInt64("stepOrderId");
-    /** The market whose voided order a slice removed last, or 0 if the slice left none. */
+    /** The market whose voided or invalidated order a slice removed last, or 0 if the slice left none. */
     public static final Field.Int32 REMOVAL_CURSOR = LAYOUT.addInt32("removalCursor");
     /** The last steady time at which clients could send requests, as far as the log shows. */
     static final Field.Int64 SERVED_TIME_MS = LAYOUT.addInt64("servedTimeMs");

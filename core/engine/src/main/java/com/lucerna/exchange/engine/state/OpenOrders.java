@@ -167,13 +167,24 @@ public final class OpenOrders {
         return orderByExpiry.isEmpty() ? Engine.NO_DEADLINE : orderByExpiry.getFirstMajor();
     }
 
-    /** Returns the expired or voided order that is removed next, or no record. */
+    /** Returns the expired, voided or invalidated order that is removed next, or no record. */
     public long findNextRemoval(long nowMs, boolean isByMarket) {
         if (!orderByExpiry.isEmpty() && orderByExpiry.getFirstMajor() <= nowMs) {
             return orders.getRecord(orderByExpiry.getFirstValue());
         }
         long node = findFirstVoidedSide(isByMarket);
-        return node == NO_RECORD ? ownedOrders.findNextRemoval() : findFirstVoidedOrder(getVoidedSideBlock(node));
+        long voidedOrder = node == NO_RECORD ? NO_RECORD : findFirstVoidedOrder(getVoidedSideBlock(node));
+        long invalidatedOrder = ownedOrders.findNextRemoval(GlobalRecord.REMOVAL_CURSOR.get(global));
+        return getCursorDistance(invalidatedOrder) < getCursorDistance(voidedOrder) ? invalidatedOrder : voidedOrder;
+    }
+
+    /** Returns the number of market ids between the removal cursor and the order's market. No record is farthest. */
+    private int getCursorDistance(long order) {
+        return order == NO_RECORD
+                ? Integer.MAX_VALUE
+                : Math.floorMod(
+                        OrderRecord.MARKET_ID.get(order) - GlobalRecord.REMOVAL_CURSOR.get(global) - 1,
+                        EngineLimits.MAX_MARKET_ID);
     }
 
     /** The side's list is in id order, so only spared stops can precede a voided order. Each is skipped once. */
@@ -208,13 +219,29 @@ public final class OpenOrders {
                 accounts.getPositionAt(SortedIndex.getValue(node)), (int) SortedIndex.getMinor(node) & 1);
     }
 
-    public boolean hasVoidedOrders() {
-        return !voidedSides.isEmpty();
+    /** Returns whether a voided or invalidated order awaits removal. */
+    public boolean hasCancelledOrders() {
+        return !voidedSides.isEmpty() || ownedOrders.hasInvalidatedOrders();
     }
 
-    public boolean hasVoidedOrders(int marketId) {
+    public boolean hasCancelledOrders(int marketId) {
         long node = voidedSidesByMarket.findHigherNode(marketId, -1);
-        return node != NO_RECORD && SortedIndex.getMajor(node) == marketId;
+        return (node != NO_RECORD && SortedIndex.getMajor(node) == marketId)
+                || ownedOrders.hasInvalidatedOrders(marketId);
+    }
+
+    /** Counts a side's orders that are neither voided nor invalidated. It visits them only while one is invalidated. */
+    public int countUncancelledOrders(long position, int side) {
+        if (!ownedOrders.hasInvalidatedOrders(position, side)) {
+            return PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, side));
+        }
+        int orderCount = 0;
+        for (long order = findOrderAfter(position, side, 0);
+                order != NO_RECORD;
+                order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
+            orderCount += isCancelled(order) ? 0 : 1;
+        }
+        return orderCount;
     }
 
     /** Fills {@code sideBlocks} with the first voided sides in removal order, and returns their count. */
@@ -230,9 +257,11 @@ public final class OpenOrders {
     }
 
     /** Returns the first such account from {@code minAccountId} on, or -1. */
-    public int findAccountWithVoidedOrders(int minAccountId) {
+    public int findAccountWithCancelledOrders(int minAccountId) {
         int positionIndex = voidedSides.findHigherValue(minAccountId, -1);
-        return positionIndex == 0 ? -1 : PositionRecord.ACCOUNT_ID.get(accounts.getPositionAt(positionIndex));
+        int voidedId = positionIndex == 0 ? -1 : PositionRecord.ACCOUNT_ID.get(accounts.getPositionAt(positionIndex));
+        int invalidatedId = ownedOrders.findAccountWithInvalidatedOrders(minAccountId);
+        return Integer.compareUnsigned(voidedId, invalidatedId) < 0 ? voidedId : invalidatedId;
     }
 
     /** Opens a writable order that has the highest id of its position. Its extension, if any, must be set. */

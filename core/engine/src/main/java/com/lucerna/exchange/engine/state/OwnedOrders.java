@@ -9,14 +9,14 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 
 /**
  * The open orders that have an {@link OrderRecord#HAS_OWNER owner}: a quote group, a session, or both. An owner invalidates
- * its orders in all markets in O(log n). Like an expired order, an invalidated one cannot trade or change, and counts in its
+ * its orders in O(log n) for each side of a market on which it has any. Like an expired order, an invalidated one cannot trade or change, and counts in its
  * position until it is removed.
  */
 public final class OwnedOrders {
     private static final int ORDER_ID_BITS = 50;
 
-    /** For each order two entries, and one for each of its owners. */
-    private static final int MAX_NODE_COUNT = 3 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_SESSIONS;
+    /** An order has up to two owners, each with an entry in three indexes. */
+    private static final int MAX_NODE_COUNT = 6 * EngineLimits.MAX_OPEN_ORDERS;
 
     private final KnownOrders knownOrders;
     private final Sessions sessions;
@@ -24,13 +24,16 @@ public final class OwnedOrders {
     private final Table nodes;
 
     /**
-     * The major part is the owner: a negated session id, or a group's key and generation. The minor part is the order id,
-     * which for a group follows the market and the side. So an owner's invalidated orders are its first.
+     * The major part is the owner: a negated session id, or a group's key and generation. The minor part is the side key, which is
+     * 2 * market id + side, and the order id. So an owner's invalidated orders are its first on each side.
      */
     private final SortedIndex ordersByOwner;
 
-    /** The owners that have an invalidated order. */
-    private final SortedIndex invalidatedOwners;
+    /** An entry (side key, owner) for each side on which an owner has invalidated an order. */
+    private final SortedIndex invalidatedSides;
+
+    /** The same entries, with the account id in the upper half of the major part. */
+    private final SortedIndex invalidatedSidesByAccount;
 
     OwnedOrders(Store store, KnownOrders knownOrders, Sessions sessions, QuoteGroups groups) {
         this.knownOrders = knownOrders;
@@ -38,7 +41,8 @@ public final class OwnedOrders {
         this.groups = groups;
         nodes = SortedIndex.createNodeTable(store, MAX_NODE_COUNT);
         ordersByOwner = new SortedIndex(nodes);
-        invalidatedOwners = new SortedIndex(nodes);
+        invalidatedSides = new SortedIndex(nodes);
+        invalidatedSidesByAccount = new SortedIndex(nodes);
     }
 
     /** Gives a new order its session, unless {@code sessionId} is 0. */
@@ -80,8 +84,8 @@ public final class OwnedOrders {
         long owner = packGroupOwner(QuoteGroupRecord.KEY.get(group), QuoteGroupRecord.GENERATION.get(group));
         int count = ordersByOwner.listValues(
                 owner,
-                packQuoteKey(marketId, side, PositionRecord.getVoidOrderId(position, side)),
-                packQuoteKey(marketId, side + 1, 0),
+                packOrderKey(2L * marketId + side, PositionRecord.getVoidOrderId(position, side)),
+                packOrderKey(2L * marketId + side + 1, 0),
                 quotes);
         for (int i = 0; i < count; i++) {
             quotes[i] = knownOrders.table.getRecord((int) quotes[i]);
@@ -93,7 +97,7 @@ public final class OwnedOrders {
     /** Counts the fill of an open maker order toward the protection of its group, if it has one. */
     public void recordFill(long order, long notional, long steadyMs) {
         if (groups.recordFill(getGroup(order), OrderRecord.getSide(order), notional, steadyMs)) {
-            refreshOwner(getGroupOwner(knownOrders.getExtension(order)));
+            refreshAllSides(getGroupOwner(knownOrders.getExtension(order)), OrderRecord.ACCOUNT_ID.get(order));
         }
     }
 
@@ -102,15 +106,17 @@ public final class OwnedOrders {
         sessions.table.prepareWrite(session);
         SessionRecord.INVALIDATED_ORDER_ID.set(
                 session, Math.max(lastOrderId, SessionRecord.INVALIDATED_ORDER_ID.get(session)));
-        refreshOwner(-SessionRecord.SESSION_ID.get(session));
+        refreshAllSides(-SessionRecord.SESSION_ID.get(session), SessionRecord.ACCOUNT_ID.get(session));
     }
 
     public boolean isInvalidated(long order) {
         return OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)
-                && (isInvalidatedByGroup(order)
-                        || OrderRecord.ORDER_ID.get(order)
-                                <= SessionRecord.INVALIDATED_ORDER_ID.get(
-                                        sessions.getSessionOrZero(getSessionId(order))));
+                && (isInvalidatedByGroup(order) || isInvalidatedBySession(order));
+    }
+
+    private boolean isInvalidatedBySession(long order) {
+        return OrderRecord.ORDER_ID.get(order)
+                <= SessionRecord.INVALIDATED_ORDER_ID.get(sessions.getSessionOrZero(getSessionId(order)));
     }
 
     private boolean isInvalidatedByGroup(long order) {
@@ -123,13 +129,36 @@ public final class OwnedOrders {
         return isInvalidatedByGroup(order) ? OrderReason.QUOTE_PROTECTION : OrderReason.DISCONNECT;
     }
 
-    /** Returns the invalidated order that is removed next, or no record. */
-    long findNextRemoval() {
-        return hasInvalidatedOrders() ? findFirstOrder(invalidatedOwners.getFirstMajor()) : NO_RECORD;
+    /** Returns the first invalidated order of the next market after {@code cursorMarketId}, in cyclic order, or no record. */
+    long findNextRemoval(int cursorMarketId) {
+        if (!hasInvalidatedOrders()) {
+            return NO_RECORD;
+        }
+        long node = invalidatedSides.findHigherNode(2L * cursorMarketId + Sides.SELL, Long.MAX_VALUE);
+        node = node == NO_RECORD ? invalidatedSides.getFirstNode() : node;
+        return findFirstOrder(SortedIndex.getMinor(node), SortedIndex.getMajor(node));
     }
 
-    public boolean hasInvalidatedOrders() {
-        return !invalidatedOwners.isEmpty();
+    boolean hasInvalidatedOrders() {
+        return !invalidatedSides.isEmpty();
+    }
+
+    boolean hasInvalidatedOrders(int marketId) {
+        long node = invalidatedSides.findHigherNode(2L * marketId, Long.MIN_VALUE);
+        return node != NO_RECORD && SortedIndex.getMajor(node) / 2 == marketId;
+    }
+
+    boolean hasInvalidatedOrders(long position, int side) {
+        long key = packAccountSide(
+                PositionRecord.ACCOUNT_ID.get(position), 2L * PositionRecord.MARKET_ID.get(position) + side);
+        long node = invalidatedSidesByAccount.findHigherNode(key, Long.MIN_VALUE);
+        return node != NO_RECORD && SortedIndex.getMajor(node) == key;
+    }
+
+    /** Returns the first such account from {@code minAccountId} on, or -1. */
+    int findAccountWithInvalidatedOrders(int minAccountId) {
+        long node = invalidatedSidesByAccount.findHigherNode(packAccountSide(minAccountId, 0), Long.MIN_VALUE);
+        return node == NO_RECORD ? -1 : (int) (SortedIndex.getMajor(node) >> Integer.SIZE);
     }
 
     boolean isEmpty() {
@@ -147,11 +176,10 @@ public final class OwnedOrders {
         if (groupKey != 0) {
             OrderExtensionRecord.GROUP.set(extension, groups.table.getIndex(groups.claimGroup(groupKey)));
             groups.addQuoteCount(getGroup(order), 1);
-            ordersByOwner.addEntry(getGroupOwner(extension), getQuoteKey(order), knownOrders.table.getIndex(order));
+            ordersByOwner.addEntry(getGroupOwner(extension), getOrderKey(order), knownOrders.table.getIndex(order));
         }
         if (getSessionId(order) != 0) {
-            ordersByOwner.addEntry(
-                    -getSessionId(order), OrderRecord.ORDER_ID.get(order), knownOrders.table.getIndex(order));
+            ordersByOwner.addEntry(-getSessionId(order), getOrderKey(order), knownOrders.table.getIndex(order));
         }
         refreshOwners(order);
     }
@@ -162,10 +190,10 @@ public final class OwnedOrders {
         if (isIndexed) {
             boolean isQuote = OrderExtensionRecord.GROUP_KEY.get(extension) != 0;
             if (isQuote) {
-                ordersByOwner.removeEntry(getGroupOwner(extension), getQuoteKey(order));
+                ordersByOwner.removeEntry(getGroupOwner(extension), getOrderKey(order));
             }
             if (getSessionId(order) != 0) {
-                ordersByOwner.removeEntry(-getSessionId(order), OrderRecord.ORDER_ID.get(order));
+                ordersByOwner.removeEntry(-getSessionId(order), getOrderKey(order));
             }
             refreshOwners(order);
             if (isQuote) {
@@ -180,28 +208,40 @@ public final class OwnedOrders {
 
     private void refreshOwners(long order) {
         if (isInvalidated(order)) {
-            refreshOwner(getGroupOwner(knownOrders.getExtension(order)));
-            refreshOwner(-getSessionId(order));
+            int accountId = OrderRecord.ACCOUNT_ID.get(order);
+            refreshSide(getGroupOwner(knownOrders.getExtension(order)), accountId, getSideKey(order));
+            refreshSide(-getSessionId(order), accountId, getSideKey(order));
         }
     }
 
-    private void refreshOwner(long owner) {
-        long order = findFirstOrder(owner);
+    private void refreshAllSides(long owner, int accountId) {
+        for (long order = findFirstOrder(owner, 0);
+                order != NO_RECORD;
+                order = findFirstOrder(owner, getSideKey(order) + 1)) {
+            refreshSide(owner, accountId, getSideKey(order));
+        }
+    }
+
+    private void refreshSide(long owner, int accountId, long sideKey) {
+        long order = findFirstOrder(owner, sideKey);
         boolean hasInvalidatedOrder = order != NO_RECORD
-                && (owner > 0
-                        ? isInvalidatedByGroup(order)
-                        : OrderRecord.ORDER_ID.get(order)
-                                <= SessionRecord.INVALIDATED_ORDER_ID.get(sessions.findSession((int) -owner)));
-        boolean isListed = invalidatedOwners.findFloorValue(owner, 0) != 0;
+                && getSideKey(order) == sideKey
+                && (owner > 0 ? isInvalidatedByGroup(order) : isInvalidatedBySession(order));
+        long node = invalidatedSides.findHigherNode(sideKey, owner - 1);
+        boolean isListed =
+                node != NO_RECORD && SortedIndex.getMajor(node) == sideKey && SortedIndex.getMinor(node) == owner;
         if (hasInvalidatedOrder && !isListed) {
-            invalidatedOwners.addEntry(owner, 0, 1);
+            invalidatedSides.addEntry(sideKey, owner, 1);
+            invalidatedSidesByAccount.addEntry(packAccountSide(accountId, sideKey), owner, 1);
         } else if (isListed && !hasInvalidatedOrder) {
-            invalidatedOwners.removeEntry(owner, 0);
+            invalidatedSides.removeEntry(sideKey, owner);
+            invalidatedSidesByAccount.removeEntry(packAccountSide(accountId, sideKey), owner);
         }
     }
 
-    private long findFirstOrder(long owner) {
-        long node = ordersByOwner.findHigherNode(owner, 0);
+    /** Returns the owner's first order on the first side from {@code minSideKey} on, or no record. */
+    private long findFirstOrder(long owner, long minSideKey) {
+        long node = ordersByOwner.findHigherNode(owner, packOrderKey(minSideKey, 0));
         return node != NO_RECORD && SortedIndex.getMajor(node) == owner
                 ? knownOrders.table.getRecord(SortedIndex.getValue(node))
                 : NO_RECORD;
@@ -216,12 +256,19 @@ public final class OwnedOrders {
         return (long) groupKey << Integer.SIZE | generation;
     }
 
-    private static long getQuoteKey(long order) {
-        return packQuoteKey(
-                OrderRecord.MARKET_ID.get(order), OrderRecord.getSide(order), OrderRecord.ORDER_ID.get(order));
+    private static long getSideKey(long order) {
+        return 2L * OrderRecord.MARKET_ID.get(order) + OrderRecord.getSide(order);
     }
 
-    private static long packQuoteKey(int marketId, int side, long orderId) {
-        return (2L * marketId + side) << ORDER_ID_BITS | orderId;
+    private static long getOrderKey(long order) {
+        return packOrderKey(getSideKey(order), OrderRecord.ORDER_ID.get(order));
+    }
+
+    private static long packOrderKey(long sideKey, long orderId) {
+        return sideKey << ORDER_ID_BITS | orderId;
+    }
+
+    private static long packAccountSide(int accountId, long sideKey) {
+        return (long) accountId << Integer.SIZE | sideKey;
     }
 }

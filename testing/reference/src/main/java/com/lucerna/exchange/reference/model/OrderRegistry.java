@@ -137,17 +137,14 @@ final class OrderRegistry {
         }
     }
 
-    /** Returns the expired and the voided orders, in removal order. */
+    /** Returns the expired, voided and invalidated orders, in removal order. */
     Stream<Order> findLapsedOrders() {
         Stream<Order> expiredOrders = state.openOrders.values().stream()
                 .filter(order -> order.isExpired(state.earliestMs))
                 .sorted(Comparator.comparingLong(order -> order.expireTimeMs));
         Stream<Order> voidedOrders = state.openOrders.values().stream()
                 .filter(order -> order.isVoided && !order.isExpired(state.earliestMs))
-                .sorted(Comparator.<Order>comparingInt(order -> state.hasRules(RulesVersion.V4)
-                                ? Math.floorMod(order.market.id - state.removalCursor - 1, state.getMaxMarketId())
-                                : 0)
-                        .thenComparingInt(order -> order.account.id)
+                .sorted(Comparator.<Order>comparingInt(order -> order.account.id)
                         .thenComparingInt(order -> order.market.id)
                         .thenComparing(order -> order.side));
         Stream<Order> sessionOrders = state.openOrders.values().stream()
@@ -157,12 +154,14 @@ final class OrderRegistry {
                 .filter(order -> order.isInvalidatedByGroup)
                 .sorted(Comparator.<Order>comparingInt(order -> order.account.id)
                         .thenComparingInt(order -> Objects.requireNonNull(order.quoteGroup).id)
-                        .thenComparingLong(order -> order.invalidatingFillNumber)
-                        .thenComparingInt(order -> order.market.id)
-                        .thenComparing(order -> order.side));
-        return Stream.of(expiredOrders, voidedOrders, sessionOrders, quotes)
-                .flatMap(orders -> orders)
-                .distinct();
+                        .thenComparingLong(order -> order.invalidatingFillNumber));
+        Stream<Order> cancelledOrders = Stream.concat(
+                        voidedOrders,
+                        Stream.concat(sessionOrders, quotes).sorted(Comparator.comparing(order -> order.side)))
+                .sorted(Comparator.comparingInt(order -> state.hasRules(RulesVersion.V4)
+                        ? Math.floorMod(order.market.id - state.removalCursor - 1, state.getMaxMarketId())
+                        : 0));
+        return Stream.concat(expiredOrders, cancelledOrders).distinct();
     }
 
     void removeLapsedOrders(int inputBytes) {
@@ -173,7 +172,7 @@ final class OrderRegistry {
             removeOrder(order, findLapseReason(order).orElseThrow());
         }
         if (!state.hasRules(RulesVersion.V4)
-                || state.openOrders.values().stream().noneMatch(order -> order.isVoided)) {
+                || state.openOrders.values().stream().allMatch(Order::isActive)) {
             state.removalCursor = 0;
         }
     }

@@ -144,7 +144,7 @@ final class QueryReplies {
                 .depositedTotal(account.depositedTotal)
                 .withdrawnTotal(account.withdrawnTotal)
                 .openOrderCount((int) account.openOrders.values().stream()
-                        .filter(order -> !order.isVoided)
+                        .filter(Order::isActive)
                         .count());
         List<Position> positions = account.positions.values().stream()
                 .filter(position -> position.lots != 0

@@ -125,6 +125,7 @@ final class QuotingTest {
                             .mapToLong(CommandResult::filledLots)
                             .sum())
                     .isEqualTo(MAX_NOTIONAL);
+            assertThat(taker.getDepth(MARKET_COUNT, 1).asks()).isEmpty();
             assertThat(desk.getOpenOrders(0)).isEmpty();
 
             cluster.killNode(cluster.waitForLeader());
@@ -163,6 +164,7 @@ final class QuotingTest {
                     () -> desk.getAccount().openOrderCount() <= 2);
         }
         assertThat(desk.getOpenOrders(0)).extracting(OrderState::orderId).containsExactly(bidId, stopId);
+        listMarketIds().forEach(id -> assertThat(desk.getDepth(id, 1).asks()).isEmpty());
         assertThat(runCommand(accountId, "quote", "set", "M2", "--bids=1@999,2@998", "--asks=1@1001")
                         .expectSuccess())
                 .contains("changed 3 quotes");

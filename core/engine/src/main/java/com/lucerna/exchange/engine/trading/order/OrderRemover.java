@@ -109,12 +109,10 @@ public final class OrderRemover {
     }
 
     public boolean hasDueRemovals() {
-        return openOrders.hasVoidedOrders()
-                || state.ownedOrders.hasInvalidatedOrders()
-                || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
+        return openOrders.hasCancelledOrders() || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
     }
 
-    /** Removes one slice of expired and voided orders. From rules version 4 the markets take turns, because reads of a book wait for it. */
+    /** Removes one slice of expired, voided and invalidated orders. From rules version 4 the markets take turns, because reads of a book wait for it. */
     public void removeDueOrders(int inputBytes) {
         int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
         long earliestMs = RuleClocks.getEarliestMs(global);
@@ -129,7 +127,7 @@ public final class OrderRemover {
             prefetcher.prefetchNext();
             removeVoidedOrExpired(order, state.markets.getMarket(marketId));
         }
-        GlobalRecord.REMOVAL_CURSOR.set(global, isByMarket && openOrders.hasVoidedOrders() ? cursor : 0);
+        GlobalRecord.REMOVAL_CURSOR.set(global, isByMarket && openOrders.hasCancelledOrders() ? cursor : 0);
     }
 
     /** Returns whether it removed an order, so that an excess may remain. */

@@ -42,7 +42,7 @@ final class BookQueries {
     }
 
     boolean mayHaveVoidedOrders(int marketId) {
-        return state.openOrders.hasVoidedOrders(marketId);
+        return state.openOrders.hasCancelledOrders(marketId);
     }
 
     MessageEncoderFlyweight listLevels(DepthQueryDecoder query) {

@@ -51,8 +51,8 @@ final class SummaryQueries {
         int openOrderCount = 0;
         for (Market market : markets) {
             long position = accounts.getPosition(accountId, market.id);
-            openOrderCount += PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, Sides.BUY))
-                    + PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, Sides.SELL));
+            openOrderCount += state.openOrders.countUncancelledOrders(position, Sides.BUY)
+                    + state.openOrders.countUncancelledOrders(position, Sides.SELL);
             long usedLots = PositionRecord.LOTS.get(position)
                     | PositionRecord.getOpenLots(position, Sides.BUY)
                     | PositionRecord.getOpenLots(position, Sides.SELL);
