@@ -15,7 +15,7 @@ that spares stops each need a subset. Only the chosen options were built; the ot
 | Remove the orders at once | 140 bytes of events each: 170 MB in one batch when 1,000 makers lose a gateway | Rejected |
 | Mark each order, and remove in slices | About 0.3 µs each, so one taker order could stall matching for 20 ms | Rejected |
 | A session id in every order | The order record's two cache lines are full | Rejected |
-| An owner in the extension record, and a generation or an order id in the owner | O(log n) to fire. An ordinary order pays one bit test. Margin is free only after the removal, as with an expiry | Chosen for groups and sessions |
+| An owner in the extension record, and a generation or an order id in the owner | O(log n) to fire, for each side of a market with an order. An ordinary order pays one bit test. Margin is free only after the removal, as with an expiry | Chosen for groups and sessions |
 | Visit the stops to spare them | 100,000 stops at 2,000 cancels a second would occupy the engine | Rejected |
 | Sums of the stops of each side | O(log n), and two tree operations for each stop | Chosen for stops |
 
@@ -69,3 +69,26 @@ windows; nobody has measured how often.
 
 - Listing a ladder with one tree search for each quote took 6 of the 10.7 µs of a requote. One traversal replaced it.
 - The audit's first model of a ladder ignored that a new disconnect scope replaces quotes instead of moving them.
+
+## Independent test (model-labelled)
+
+Both finds need invalidated orders that await removal, which the differential histories rarely have. `RemovalBacklogTest` now draws such
+histories, with fill-or-kill orders, liquidations, spared stops and restores. It fails without the first fix, and 300 seeds pass with both.
+
+| Find | Fix |
+| --- | --- |
+| A mass quote reused quotes that a disconnect had invalidated, so acknowledged levels were then removed. If the new ladder reached such a quote, the engine used its freed record and threw an exception, which would stop every operator | The mass quote removes those quotes and places new ones |
+| Book reads and `openOrderCount` showed orders that order queries reported as cancelled, and reads of the order history did not wait for them (P4) | They are indexed by market and by account, and removed in their market's turn. Reads treat them as voided. Firing now visits each side with an order; that cost is not measured |
+
+On a running cluster, quotes were right in REST reads, the user stream, the history and a statement, and the freeze and a spared stop
+survived a restart. The SDK of b9a7f895 followed the book and the account, and shows the new reason as `SBE_UNKNOWN`.
+
+A mass quote takes nothing from a batch's step budget. Six accounts removed 393,216 quotes with 3,072 empty ladders at once, which took
+396 ms on a loaded machine, with no refusal. By calculation, 64 KiB of empty ladders can emit about 70 MB in one batch.
+
+| Changed test | Verdict |
+| --- | --- |
+| The audit's `check_order_ids` | As strict. The expected count comes from the commands sent, so one extra order fails it. A lost quote that would offset it changes a result's `value`, which is checked. The message no longer names the first extra id |
+| The corrected model of a ladder | It follows the trading rules and the reference engine, and still requires equality. Its quotes never trade and its sessions do not cancel on disconnect, so the audit covers neither kind of invalidation |
+| `OutageRunbookTest` | As strict: six exact prices instead of two, and the same comparison after the outage |
+| `DifferentialTest`, `CollusionTest` | Only added seeds |
