@@ -187,7 +187,7 @@ test("uses only Binance's error codes, each with its meaning", () => {
     BadSymbol: [-1121],
     InvalidOrder: [-2010, -2022, -4116],
     OrderNotFound: [-2011, -2013],
-    InsufficientFunds: [-2019],
+    InsufficientFunds: [-2018, -2019],
     OrderImmediatelyFillable: [-2021],
     OperationRejected: [-2025, -2027, -4131],
     OrderNotFillable: [-5021, -5022],
