@@ -86,3 +86,8 @@ connection did not share the probes of its thread. It now does: 200 sessions mak
 With that change, on the loaded machine and without CPU placement, trading resumed 8.8 s and about 9.5 s after the launch early in an epoch (load average 33 in the
 first run), and 20 s late in one (load average 135). These runs differ from the table's in machine and placement too, so they do not isolate the change.
 The late case needs a replay of 1.5 million messages/s or more beside the clients' load.
+
+## Independent tests of the shared encoding (model-labelled)
+
+Snapshots that 1 to 16 further threads encoded while orders executed had the bytes of one thread's snapshot. `ConcurrentRestoreTest` keeps that check for 1 and 6 threads.
+`RunPlanTest` still asserts the exact assignment. The test that `GlobalLimitsTest` lost covered a limit that no longer exists.

@@ -80,3 +80,17 @@ With quotes, sub-accounts and fee tiers present, the log takes 1.02 to 1.05 in s
 
 Under rules version 4, in which a new cluster catches up during an upgrade, it took 1.21 to 1.28, because each result was converted to the earlier schema. Writing that form directly gives 1.06 and 1.07.
 One of about 70 restores for these runs lost a thread to a race on the store's list of regions, which is now replaced on each addition.
+
+## Independent tests (model-labelled)
+
+They found no fault.
+
+| Check | Result |
+| --- | --- |
+| `MaintenanceMarginPropertyTest` computes equity and margins from the positions, through gaps, funding, fees, tier changes, halts, outages, transfers, quotes, restores and changes between rules versions 4 and 5 | 150 seeds pass, and 25 more runs after steady drifts were added |
+| The same with wider bands planted | Eight times the width fails 3 of 3 seeds. Four times passes, so the exact width rests on the derivation in `ScanLevels`, which was checked by hand |
+| `crash.toml` at a scale of 0.02, with the leader killed 50 ms after the gap | No violation, and 524 accounts liquidated. Two latency bounds were missed on a loaded machine. After a restart of all servers, none of 113 sampled accounts was under its margin |
+| Logs of a scaled `crash.toml` from b9a7f895 under rules versions 2, 3 and 4 | `lucerna replay` reproduces four checkpoints of each |
+
+`BoundedWorkTest` still asserts an exact count: 40 batches in place of 238, because a visit of an empty account costs 1 in place of 6.
+`IdleAccountScenarioTest` has six times the accounts for the same reason. `ReportOrderPropertyTest` and `StopAfterOutageScenarioTest` became stricter.

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.reference.driver.Commands;
@@ -16,10 +17,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A restore on several threads, of a state that is large enough for its tasks to overlap. */
+/** A snapshot and a restore on several threads, of a state that is large enough for their tasks to overlap. */
 final class ConcurrentRestoreTest {
     private static final List<Integer> ACCOUNT_IDS =
             IntStream.range(2, 402).boxed().toList();
@@ -34,16 +39,46 @@ final class ConcurrentRestoreTest {
         assertThat(computeStateHashes(/* isRestored= */ true)).isEqualTo(computeStateHashes(/* isRestored= */ false));
     }
 
+    @Test
+    void snapshotBytesDependOnNeitherTheThreadCountNorConcurrentOrders() {
+        var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+        var random = new SplittableRandom(2);
+        try (var driver = new ExchangeDriver(executor)) {
+            createExchange(driver);
+            // The sort is split into shared tasks from 131,072 records on.
+            IntStream.range(0, ROUND_COUNT + 1).forEach(_ -> sendOrders(driver, random));
+            assertThat(executor.getEngine().getRestingOrderCount()).isGreaterThan(131_072);
+            for (int threadCount : new int[] {1, THREAD_COUNT}) {
+                List<byte[]> expectedChunks = executor.restoreFromSnapshot();
+                FrozenState frozenState = executor.getEngine().freeze();
+                try (ScheduledExecutorService threads = Executors.newScheduledThreadPool(threadCount + 1)) {
+                    for (int index = 0; index < threadCount; index++) {
+                        var _ = threads.scheduleWithFixedDelay(frozenState::runSharedTask, 0, 1, TimeUnit.NANOSECONDS);
+                    }
+                    var chunks = CompletableFuture.supplyAsync(() -> executor.encodeChunks(frozenState), threads);
+                    sendOrders(driver, random);
+                    assertThat(Arrays.deepEquals(chunks.join().toArray(), expectedChunks.toArray()))
+                            .as("equal chunks with threadCount=%d", threadCount)
+                            .isTrue();
+                }
+            }
+        }
+    }
+
+    private static void createExchange(ExchangeDriver driver) {
+        ACCOUNT_IDS.forEach(accountId -> driver.createTrader(accountId, 1L << 45));
+        for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
+            driver.administerExchange(new MarketParameters(marketId).encodeCommand());
+            driver.sendCommand(ACCOUNT_IDS.getFirst(), Commands.encodePriceReport(Map.of(marketId, MARK_TICKS)));
+        }
+    }
+
     private static List<Integer> computeStateHashes(boolean isRestored) {
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
         var random = new SplittableRandom(1);
         List<Integer> hashes = new ArrayList<>();
         try (var driver = new ExchangeDriver(executor)) {
-            ACCOUNT_IDS.forEach(accountId -> driver.createTrader(accountId, 1L << 45));
-            for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
-                driver.administerExchange(new MarketParameters(marketId).encodeCommand());
-                driver.sendCommand(ACCOUNT_IDS.getFirst(), Commands.encodePriceReport(Map.of(marketId, MARK_TICKS)));
-            }
+            createExchange(driver);
 
             for (int round = 0; round < ROUND_COUNT; round++) {
                 sendOrders(driver, random);

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.memory;
 
 /**
- * A table as of a freeze, which any one thread may read while the matching thread writes.
+ * A table as of a freeze, which any threads may read while the matching thread writes.
  *
  * @param indexLimit one more than the highest index at the freeze
  */
