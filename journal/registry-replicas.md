@@ -57,6 +57,23 @@ Three alternating runs without faults. The operators' polls dominate a single tr
 - With all three disks full, each replica took a record that it had failed to apply for one that no replica has, and the leader stopped for good. The audit found that. A failed append now replays the log.
 - At first the first replica always led. After its move to a new host, the running operators did not know its address, and every transfer was refused.
 
+## Independent test (model-labelled)
+
+Real processes ran under deposits, withdrawals and claims, at a machine load of 40 to 60. No deposit, payment or checkpoint was lost or repeated in six rollbacks or crashes of all replicas,
+five losses of a site with an old or empty second replica, and three rollbacks after a handoff from b9a7f895, whose `--accept-loss` had left a debt.
+After three pauses of the leader, a deposit took 1.2, 1.2 and 1.4 s, and the next checkpoint of 2 s epochs 2.3, 1.7 and 2.2 s. A claim took 1.1 to 1.2 s after three pauses of a site. With an empty second replica, nothing is served until the third runs.
+
+| Find | State |
+| --- | --- |
+| An operator that crashed between its copy's sync and its receipt's set the whole copy aside when an unconfirmed leader returned that receipt | Fixed |
+| A funding of 200,000 grants moved the leadership away and back three times, because operators that awaited a response counted as absent | Fixed |
+| A page of 10,000 deposits became one log entry of 260 kB, which stopped each leader with a lower `max_payload_bytes` | Fixed |
+| A new leader asked for every page of the leaves, not only the changed ones | Fixed |
+| With released operators, a rollback and `--accept-loss` turned a wallet of 100 and one repeated deposit of 60 into 160. The released registry restored that deposit | Open while the releases differ |
+
+Of the changed tests, two were looser. `DepositRecoveryTest` had lost its cases for debts and request ranges, which `AcceptedLossTest` now has.
+The simulator's `Treasury` ignored every unavailability in a claim, and now ignores only lost leaves. The others are as strict, or tested removed code.
+
 ## Not done
 
 The product grew by about 350 lines: 2,000 went, and the Raft node needs links, chunked records and read probes. The simulator runs one replica and the return of

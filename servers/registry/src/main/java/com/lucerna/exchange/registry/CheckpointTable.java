@@ -154,9 +154,7 @@ final class CheckpointTable {
                     "the leaves of epoch=" + getLatestEpoch()
                             + " were lost, so an earlier epoch waits for the next checkpoint");
         }
-        Checkpoint latest = findCheckpoint(getLatestEpoch()).orElseThrow().checkpoint();
-        List<WithdrawalLeaf> latestLeaves =
-                loadTree(latest.withdrawalRoot()).getLeaves().asList();
+        List<WithdrawalLeaf> latestLeaves = loadLatestTree().getLeaves().asList();
         int index = 0;
         for (WithdrawalLeaf leaf : leaves) {
             while (index < latestLeaves.size() && latestLeaves.get(index).accountId() < leaf.accountId()) {
@@ -167,7 +165,7 @@ final class CheckpointTable {
                     || latestLeaves.get(index).withdrawnTotal() < leaf.withdrawnTotal()) {
                 throw new RegistryRefusalException(
                         RefusalCode.INCONSISTENT_CHECKPOINT,
-                        leaf + " exceeds the account's total at the later epoch=" + latest.epoch());
+                        leaf + " exceeds the account's total at the later epoch=" + getLatestEpoch());
             }
         }
     }
@@ -188,9 +186,15 @@ final class CheckpointTable {
         }
         LeafUpload upload = pendingUpload != null && pendingUpload.getPages().equals(part.pages())
                 ? pendingUpload
-                : new LeafUpload(checkpoint.epoch(), part.pages(), cachedTree);
+                : new LeafUpload(
+                        checkpoint.epoch(), part.pages(), tables.hasAttachment() ? loadLatestTree() : cachedTree);
         upload.addPages(part.firstPageIndex(), submission.leaves());
         return upload;
+    }
+
+    private WithdrawalTree loadLatestTree() {
+        return loadTree(
+                findCheckpoint(getLatestEpoch()).orElseThrow().checkpoint().withdrawalRoot());
     }
 
     /** The cache is keyed by the root, so a transaction that rolled back cannot leave it wrong. */

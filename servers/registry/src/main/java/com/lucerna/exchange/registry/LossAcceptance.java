@@ -42,7 +42,8 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts) 
                     + target.depositCursor() + " total="
                     + Decimals.toCashAmount(target.depositedTotal() - present.depositedTotal())
                             .toPlainString()
-                    + ": those that the exchange has credited stay credited, and the others go to the insurance fund");
+                    + ": those that the exchange has credited stay credited, and the others go to the insurance fund."
+                    + " No wallet is debited for them, and a repetition executes again.");
         }
         report.add("Wallets have returned to entry_count=" + present.entryCount()
                 + ": repeat the later fundings of wallets and the later claims.");

@@ -5,6 +5,7 @@ import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 
 /** Serves the journal to the other replicas. Any other request needs a majority to confirm that this replica is the leader. */
@@ -24,7 +25,13 @@ record ReplicaRoutes(StoredRegistry stored) implements Routes {
 
     @Override
     public Object handleRequest(Object source, String method, URI uri, InputStream body) {
-        ConfirmingRoutes.findPeer(source, PeerIdentity.Role.OPERATOR).ifPresent(stored.getReplication()::recordContact);
+        Supplier<Object> handler = () -> routeRequest(source, method, uri, body);
+        return ConfirmingRoutes.findPeer(source, PeerIdentity.Role.OPERATOR)
+                .map(operator -> stored.getReplication().serveOperator(operator, handler))
+                .orElseGet(handler);
+    }
+
+    private Object routeRequest(Object source, String method, URI uri, InputStream body) {
         Matcher path = RegistryRoutes.matchPath(uri);
         return switch (RegistryRoutes.formatRoute(method, path)) {
             case "GET head" -> getJournal(source).getHead();

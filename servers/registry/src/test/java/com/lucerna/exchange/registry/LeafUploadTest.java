@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.LeafPages;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.RefusalCode;
 import java.util.OptionalInt;
@@ -52,6 +53,22 @@ class LeafUploadTest {
         assertThat(postPage(next, 2, 2)).isEmpty();
         assertThat(claimWithdrawal(LEAF_COUNT - 1)).isEqualTo(9);
         assertThat(claimWithdrawal(LeafPages.PAGE_LEAF_COUNT)).isEqualTo(1);
+    }
+
+    @Test
+    void newLeaderNeedsOnlyThePagesThatChanged() {
+        var journal = new MemoryJournal(RegistryFixture.EXCHANGE_ID);
+        try (var leader = new SqliteRegistry(journal, RegistryFixture.GENESIS);
+                var follower = new SqliteRegistry(journal, RegistryFixture.GENESIS)) {
+            leader.catchUp();
+            RegistryFixture.fundVault(leader);
+            leader.postCheckpoint(createSubmission(1, _ -> 1));
+            follower.catchUp();
+            CheckpointSubmission next = createSubmission(2, index -> index == LEAF_COUNT - 1 ? 9 : 1);
+
+            assertThat(follower.postCheckpoint(selectPage(next, 0, 0))).hasValue(2);
+            assertThat(follower.postCheckpoint(selectPage(next, 2, 2))).isEmpty();
+        }
     }
 
     @Test

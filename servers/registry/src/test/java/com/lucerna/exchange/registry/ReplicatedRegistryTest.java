@@ -27,6 +27,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -125,6 +126,26 @@ class ReplicatedRegistryTest {
         }
 
         checkTransfers();
+    }
+
+    @Test
+    void leaderKeepsItsTermWhileAnOperatorAwaitsASlowResponse() {
+        startAndFundVault();
+        cluster.waitForLeader(0);
+        var operator = new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0);
+        var leader = cluster.getStored(0).getReplication();
+        long expectedTerm = leader.getLeaderTerm();
+
+        Object term = leader.serveOperator(operator, () -> {
+            // 4 s exceed the contact timeout.
+            for (int probeCount = 0; probeCount < 20; probeCount++) {
+                cluster.getStored(1).getReplication().serveOperator(operator, () -> true);
+                LockSupport.parkNanos(200_000_000);
+            }
+            return leader.getLeaderTerm();
+        });
+
+        assertThat(term).isEqualTo(expectedTerm);
     }
 
     @Test

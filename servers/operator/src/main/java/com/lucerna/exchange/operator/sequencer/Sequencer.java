@@ -292,9 +292,10 @@ public final class Sequencer {
                         .depositNumber(++queuedDepositNumber)
                         .accountId(deposit.accountId())
                         .amount(deposit.amount()));
+                // The queue never splits a list, and a page of deposits exceeds an entry.
+                queueOwnInputs();
             }
         }
-        queueOwnInputs();
     }
 
     private void queueOwnInputs() {

@@ -189,6 +189,23 @@ class DepositRecoveryTest {
     }
 
     @Test
+    void keepsACopyThatIsAheadOfItsReceiptWhileTheJournalIsUnconfirmed() throws IOException {
+        Deposit confirmed = depositFunds(1, 30);
+        new ReceiptFile(registry, directory).renewReceipt();
+        Path receiptFile = directory.resolve("registry-receipt.json");
+        byte[] earlierReceipt = Files.readAllBytes(receiptFile);
+        depositFunds(2, 12);
+        new ReceiptFile(registry, directory).renewReceipt();
+        // This is the state after a crash between the sync of the entries and that of their receipt.
+        Files.write(receiptFile, earlierReceipt);
+
+        new ReceiptFile(interceptRenewals(earlier -> earlier), directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+
+        assertThat(readDeposits()).contains(confirmed);
+    }
+
+    @Test
     void restoresTheDepositOfAnOperatorThatReturnsLater(@TempDir Path lateDirectory) {
         depositFunds(1, 30);
         new ReceiptFile(registry, directory).renewReceipt();

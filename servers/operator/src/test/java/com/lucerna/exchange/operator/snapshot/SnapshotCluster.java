@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -58,6 +59,9 @@ final class SnapshotCluster implements AutoCloseable {
     final List<Node> nodes = new ArrayList<>();
     boolean isRegistryUp = true;
     boolean isLogSpaceLow = true;
+
+    /** Gets the method's name before each call that reaches the registry. */
+    Consumer<String> registryCallListener = _ -> {};
 
     final LoopbackNetworks networks = new LoopbackNetworks();
     private long nowNs;
@@ -210,6 +214,7 @@ final class SnapshotCluster implements AutoCloseable {
                     if (!isRegistryUp) {
                         throw new RegistryUnavailableException("the registry is down");
                     }
+                    registryCallListener.accept(method.getName());
                     try {
                         return method.invoke(registry, arguments);
                     } catch (InvocationTargetException e) {

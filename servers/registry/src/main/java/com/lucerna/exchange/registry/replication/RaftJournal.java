@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -114,11 +115,9 @@ public final class RaftJournal implements Journal, Replication {
     }
 
     @Override
-    public void recordContact(PeerIdentity operator) {
+    public Object serveOperator(PeerIdentity operator, Supplier<Object> handler) {
         ReplicaAgent running = agent;
-        if (running != null) {
-            running.recordContact(operator);
-        }
+        return running == null ? handler.get() : running.serveOperator(operator, handler);
     }
 
     @Override

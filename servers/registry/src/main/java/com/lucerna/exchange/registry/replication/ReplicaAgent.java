@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
@@ -75,6 +76,10 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final UnsafeBuffer chunk = new UnsafeBuffer(new byte[RecordApplier.CHUNK_HEADER_BYTES + MAX_CHUNK_BYTES]);
     private final Map<PeerIdentity, Long> contactTimesNs = new ConcurrentHashMap<>();
+
+    /** Has one element for each request in progress. */
+    private final Queue<PeerIdentity> waitingOperators = new ConcurrentLinkedQueue<>();
+
     private final SegmentedLog log;
     private final ReplicaLinks links;
     private final RaftNode raft;
@@ -136,8 +141,16 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         return termination.isDone() ? Replication.NO_TERM : leaderTerm;
     }
 
-    void recordContact(PeerIdentity operator) {
+    /** An operator probes only the other replicas while it awaits a response, so its contact must not expire meanwhile. */
+    Object serveOperator(PeerIdentity operator, Supplier<Object> handler) {
+        waitingOperators.add(operator);
         contactTimesNs.put(operator, System.nanoTime());
+        try {
+            return handler.get();
+        } finally {
+            contactTimesNs.put(operator, System.nanoTime());
+            waitingOperators.remove(operator);
+        }
     }
 
     boolean isReady() {
@@ -192,7 +205,10 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         }
         applier.applyRecords();
         raft.setElectable(applier.isHealthy());
-        contactTimesNs.values().removeIf(timeNs -> System.nanoTime() - timeNs > CONTACT_TIMEOUT_NS);
+        contactTimesNs
+                .entrySet()
+                .removeIf(contact -> !waitingOperators.contains(contact.getKey())
+                        && System.nanoTime() - contact.getValue() > CONTACT_TIMEOUT_NS);
         probes.setPriority(replicaId, applier.isHealthy() ? contactTimesNs.size() : TermProbes.UNELECTABLE);
         leaderTerm = applier.getVerifiedIndex() >= raft.getTermStartIndex() ? raft.getTerm() : Replication.NO_TERM;
         isReady = applier.isHealthy() && raft.isRecovered() && raft.hasLiveLeader() && applier.getVerifiedIndex() > 0;

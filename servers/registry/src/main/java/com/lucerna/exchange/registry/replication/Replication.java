@@ -2,6 +2,7 @@ package com.lucerna.exchange.registry.replication;
 
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.function.Supplier;
 
 /** The relation of one replica to the others. The defaults are those of a registry with one replica. Thread-safe. */
 public interface Replication {
@@ -35,8 +36,10 @@ public interface Replication {
         return getLeaderTerm();
     }
 
-    /** Records a request of {@code operator}. The replica that most operators reach is the leader. */
-    default void recordContact(PeerIdentity operator) {}
+    /** Runs {@code handler}, during which {@code operator} reaches this replica. The replica that most operators reach is the leader. */
+    default Object serveOperator(PeerIdentity operator, Supplier<Object> handler) {
+        return handler.get();
+    }
 
     /** Returns whether this replica votes, knows a leader and has an intact journal. */
     default boolean isReady() {

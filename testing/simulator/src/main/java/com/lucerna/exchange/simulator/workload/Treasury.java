@@ -59,8 +59,11 @@ final class Treasury {
             case 1 -> {
                 try {
                     claimLatest(trader);
-                } catch (RegistryUnavailableException _) {
+                } catch (RegistryUnavailableException e) {
                     // A restored registry has no proofs until the next checkpoint.
+                    if (!String.valueOf(e.getMessage()).contains("the withdrawal leaves were lost")) {
+                        throw e;
+                    }
                 }
             }
             default -> {

@@ -7,15 +7,18 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
 import com.lucerna.exchange.system.cluster.TestExchange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -44,6 +47,12 @@ class RegistryFailoverTest {
             replicas = Node.listRegistryServers(deployment);
             Path backupFile = directory.resolve("backup.db");
             trading.runCommand("registry", "--backup-to", backupFile).expectSuccess();
+
+            // These deposits exceed one log entry, and the later ones are credited only after them.
+            try (var client = HttpRegistry.createClient(deployment, Deployment.REGISTRY_NAME)) {
+                repeatUntilKnown(() -> client.fundAccounts(FundingRequest.createFaucetRequest(
+                        requestId, Collections.nCopies(5000, new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, 1)))));
+            }
 
             var faults = new ProcessFaults(trading.cluster);
             faults.pauseNode(Node.REGISTRY);

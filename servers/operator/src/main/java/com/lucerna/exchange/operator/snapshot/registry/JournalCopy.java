@@ -51,8 +51,12 @@ final class JournalCopy {
         this.file = file;
     }
 
-    /** Extends the copy, and returns whether it durably holds the journal of {@code receipt}. */
-    boolean fetchEntries(JournalReceipt receipt) throws IOException {
+    /**
+     * Extends the copy, and returns whether it durably ends with the journal of {@code receipt}.
+     *
+     * @param isNewReceipt false for the presented receipt, which an unconfirmed registry returns even if its journal is longer
+     */
+    boolean fetchEntries(JournalReceipt receipt, boolean isNewReceipt) throws IOException {
         if (file.toFile().length() != validBytes) {
             readEnd();
         }
@@ -70,7 +74,9 @@ final class JournalCopy {
         if (entryCount == receipt.entryCount() && hashPrefix == receipt.hashPrefix()) {
             return true;
         }
-        archiveFile();
+        if (isNewReceipt) {
+            archiveFile();
+        }
         return false;
     }
 

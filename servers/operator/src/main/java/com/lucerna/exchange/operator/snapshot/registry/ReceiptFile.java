@@ -60,7 +60,8 @@ public final class ReceiptFile {
             if (receipt.lossCount() != earlier.lossCount()) {
                 lossListener.run();
             }
-            if (copyEntries(receipt) && !receipt.equals(earlier)) {
+            boolean isNewReceipt = !receipt.equals(earlier);
+            if (copyEntries(receipt, isNewReceipt) && isNewReceipt) {
                 saveReceipt(receipt);
             }
             isWriteFailing = false;
@@ -80,9 +81,9 @@ public final class ReceiptFile {
     }
 
     /** Returns whether {@code receipt} may be presented. */
-    private boolean copyEntries(JournalReceipt receipt) throws IOException {
+    private boolean copyEntries(JournalReceipt receipt, boolean isNewReceipt) throws IOException {
         try {
-            return receipt.entryCount() > 0 && journal.fetchEntries(receipt);
+            return receipt.entryCount() > 0 && journal.fetchEntries(receipt, isNewReceipt);
         } catch (RegistryRefusalException e) {
             if (e.getCode() != RefusalCode.NOT_FOUND) {
                 throw e;
