@@ -74,3 +74,19 @@ now have a ring of their own, which holds about 4 s at that rate (computed) and 
 - Compiling without the cold branches: the subscribers took 1.07 cores with the flags and 1.08 without.
 - Reading a record's header once in the operator: 90 to 141 ns a message against 106 to 148, within the noise.
 - Taking events one by one in the listener's own loop left over half of the cost, in about 20 buffer reads for each.
+
+## Independent test (model-labelled)
+On real processes, 22 live, slow and repeatedly resuming readers of `MARKET`, `ACCOUNT` and `FILLS` used four gateways, at 500 to 10,000 trades/s.
+Four runs had killed relays, a frozen gateway, paused and restarted operators, handoffs from b9a7f895, its SDK, and gateways of each release with
+relays and operators of the other. A billion deliveries had no unmarked gap and no differing market event. No reader that kept up got a `GAP`.
+Marked gaps came only with a released server, or after an operator's restart or a handoff. A restarted source refuses old pages although another operator holds them.
+
+| Subject | Verdict |
+| --- | --- |
+| The generator's check of runs | Finds each lost, repeated and reordered event (`StreamCheckerTest`). It ignored the loss of a stream's first or last events, which the SDK reports; that now violates P3 |
+| `FeedTest`, a burst of resumes | Allowed one or two replays; now exactly one |
+| `FeedTest`, the slow reader | The delay is right: it gets no more events, so the periodic check closes it. A new test keeps the immediate close at a write |
+| `FeedAgentTest`, `RelayTest`, `StreamHistoryTest`, `SubscriptionTest`, `ScriptedShard`, `TestClient` | As strict |
+| The SDK | Some sources need edits besides recompiling, which the changelog now gives |
+
+In the upgrade at 10,000 trades/s, on an overloaded host, `upgrade run` timed out after 180 s while it waited for the restarted archive. Trading and feeds went on.

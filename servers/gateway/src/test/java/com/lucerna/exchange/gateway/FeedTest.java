@@ -44,7 +44,7 @@ class FeedTest {
     }
 
     @Test
-    void servesABurstOfResumesWithTwoReplays() {
+    void servesABurstOfResumesWithOneReplay() {
         publishThrough(3);
         List<TestClient> clients = IntStream.range(0, 20)
                 .mapToObj(index -> fixture.logIn(index, 0))
@@ -54,7 +54,7 @@ class FeedTest {
         fixture.advance(5);
         assertThat(clients.getFirst().takeReceived()).containsExactly("MARKET ACTIVE 3", "event 3");
         assertThat(clients.getLast().takeReceived()).containsExactly("MARKET ACTIVE 2", "event 2", "event 3");
-        assertThat(fixture.getFeedOperator().feedPort.replayCount).isBetween(1, 2);
+        assertThat(fixture.getFeedOperator().feedPort.replayCount).isOne();
     }
 
     @Test
@@ -136,6 +136,15 @@ class FeedTest {
         assertThat(fast.takeReceived()).endsWith("event 1", "event 2");
         fixture.advance(1_000);
         assertThat(slow.takeReceived()).containsExactly("MARKET ACTIVE 1", "closing SLOW_READER");
+    }
+
+    @Test
+    void disconnectsASlowReaderAtTheFirstWriteAboveItsLimit() {
+        TestClient slow = subscribe(0);
+        slow.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() + 1L;
+        slow.subscribe(FeedKind.MARKET, 0);
+        publishThrough(1);
+        assertThat(slow.takeReceived()).endsWith("closing SLOW_READER");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.feed;
 
+import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.checker.StreamChecker;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.stream.StreamEvents;
@@ -181,6 +182,9 @@ public final class FullSubscriber implements Subscriber {
                 if (bookListener != null) {
                     bookListener.onGap(context.plan().findMarketIndex(marketId));
                 }
+            } else {
+                // StreamChecker compares neighboring events, so it misses the loss of a stream's first or last ones.
+                context.getViolations().report(Promise.P3, "The feed of marketId=" + marketId + " had an unmarked gap");
             }
         }
     }
