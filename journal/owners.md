@@ -39,3 +39,19 @@ One run through the test driver, with warm caches and its copies included, took 
 | 0 | 411 | | 302 | 628 |
 | 4 | 492 | 552 | 310 | 1,779 |
 | 64 | 933 | 491 | 545 | 8,838 |
+
+## Independent test (model-labelled)
+
+| Find | Fix | Cost |
+| --- | --- | --- |
+| A closing order was exempt from the owner's position limits. It could rest, a reduce-only order could close the position, and it then opened the opposite one. Each account could so reach the whole limit | It counts while another account has lots on its side | At the limit, a close must be reduce-only or immediate |
+| A key could enlarge another key's fired stop, which then traded although the first key was blocked | An amend stores its key | |
+| Transfers with client ids grew the shared idempotency table without a bound for the owner, also under memory pressure | They share the bound of rejections | 256 in 10 minutes under memory pressure |
+| Each sub-account had its own rate limit, so an owner had 65 times its rate, and lowering its limit left theirs | One budget for the owner | A program can starve the orders and cancels of the others, but not the risk commands |
+
+Reading found no way to create money: a transfer passes a withdrawal's checks and resets the source's scan level, both rates of a trade are clamped at the fill, and each fee rounds up.
+
+Open, from reading only: a gateway of release b9a7f895 forwards a client's own `minId`, with which a `manage` key could take the last key id.
+
+Changed tests: `LongStream` is as deterministic as the permitted `IntStream`. `HaircutAuditor` must subtract transfers, which are no profit. `StopRemainderScenarioTest` and
+`DeferredTriggerDifferentialTest` omit only the returns to earlier rules that are now refused, and both engines must agree on those. None is looser.

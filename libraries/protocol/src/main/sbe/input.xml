@@ -124,6 +124,7 @@
     <field name="lastSequence" id="9" type="int64"/>
     <field name="position" id="20" type="OptionalInt64" sinceVersion="4" description="The input position of an accepted login"/>
     <field name="listenKeyGeneration" id="21" type="OptionalInt32" sinceVersion="4" description="0 unless the slot is the web API's"/>
+    <field name="ownerId" id="22" type="OptionalInt32" sinceVersion="4" description="0 unless accountId is a sub-account, which shares this account's requestsPerSecond"/>
   </sbe:message>
   <!-- A RequestsInput took no effect. After OUT_OF_ORDER the gateway resends from its first unanswered request. -->
   <sbe:message name="RequestsIgnoredOutput" id="121">

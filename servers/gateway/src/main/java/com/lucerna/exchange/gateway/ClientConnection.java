@@ -78,6 +78,8 @@ final class ClientConnection implements FeedSink {
     Supplier<byte[]> masterSecret;
 
     int keyId;
+    /** The account whose budget the connection uses: its own, or the owner of a sub-account. */
+    int budgetAccountId;
 
     boolean cancelsOnDisconnect;
     int sessionId;

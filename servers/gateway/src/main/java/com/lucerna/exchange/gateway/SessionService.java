@@ -239,7 +239,7 @@ final class SessionService {
         ClientConnection client = pending.client();
         if (pending.kind() == LoginKind.REVALIDATION) {
             if (login.status() == LoginStatus.ACCEPTED) {
-                gateway.setRateLimit(login.accountId(), login.requestsPerSecond(), login.position());
+                gateway.setRateLimit(client.budgetAccountId, login.requestsPerSecond(), login.position());
                 sendListenKeyEnd(client, login.listenKeyGeneration());
                 parts.clients().confirmSession(client);
             } else {
@@ -319,7 +319,7 @@ final class SessionService {
     /** Must precede the change of the connection's state to closed. */
     void releaseBudget(ClientConnection client) {
         if (client.budget != null && client.state != ClientConnection.State.OBSERVING) {
-            gateway.getBudgets().releaseBudget(client.accountId, parts.getTimeNs());
+            gateway.getBudgets().releaseBudget(client.budgetAccountId, parts.getTimeNs());
         }
     }
 
@@ -327,8 +327,9 @@ final class SessionService {
         client.state = ClientConnection.State.ACTIVE;
         client.accountId = login.accountId();
         client.scopes = (byte) login.scopes().getRaw();
-        client.budget = gateway.getBudgets().acquireBudget(login.accountId(), parts.getTimeNs());
-        gateway.setRateLimit(login.accountId(), login.requestsPerSecond(), login.position());
+        client.budgetAccountId = login.ownerId() == 0 ? login.accountId() : login.ownerId();
+        client.budget = gateway.getBudgets().acquireBudget(client.budgetAccountId, parts.getTimeNs());
+        gateway.setRateLimit(client.budgetAccountId, login.requestsPerSecond(), login.position());
         // Otherwise each new connection could send one frame beyond the budget.
         client.chargeResumeBudget(1, parts.getTimeNs());
         client.loginSequence = login.lastSequence();

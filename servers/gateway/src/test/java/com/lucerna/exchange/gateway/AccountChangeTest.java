@@ -25,6 +25,22 @@ class AccountChangeTest {
     }
 
     @Test
+    void chargesASubAccountToItsOwnersBudget() {
+        int ownerId = fixture.accountId;
+        fixture.ownerId = ownerId;
+        fixture.accountId = ownerId + 1;
+        TestClient subAccountClient = fixture.logIn(2, 0);
+        fixture.accountId = ownerId;
+        sendRateLimit(6, 20);
+        for (int sequence = 1; sequence <= 5; sequence++) {
+            subAccountClient.sendRequests(sequence, ORDER);
+        }
+
+        assertThat(subAccountClient.takeReceived()).isEmpty();
+        assertThat(sendOrders()).anyMatch(reply -> reply.contains("RATE_LIMITED"));
+    }
+
+    @Test
     void forwardsTheEndOfAListenKey() {
         fixture.leader.sendOutput(encode(
                 new KeyChangedOutputEncoder(),

@@ -44,6 +44,7 @@ final class ShardFixture {
     boolean isDiskStalled;
     BooleanSupplier isFeedLinkServed = () -> true;
     int accountId = 9;
+    int ownerId;
     int requestsPerSecond = 1_000_000;
     boolean hasReadScope = true;
     private long nowMs = -1_234_567;
@@ -156,6 +157,7 @@ final class ShardFixture {
                         .sessionId(sessionId)
                         .connectionId(client.connectionId)
                         .accountId(accountId)
+                        .ownerId(ownerId)
                         .requestsPerSecond(requestsPerSecond)
                         .lastSequence(lastSequence)
                         .scopes()

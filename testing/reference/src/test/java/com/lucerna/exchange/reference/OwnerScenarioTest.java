@@ -16,21 +16,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
+import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.Output;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +96,30 @@ final class OwnerScenarioTest extends ScenarioSupport {
         assertThat(getCash(FIRST)).isEqualTo(convertToCash(1_000) + 5);
         IntStream.range(0, 600).forEach(_ -> driver.advanceTime(1_000));
         assertThat(sendAsManager(encodeTransfer(A, FIRST, 6, "t")).value()).isEqualTo(number + 1);
+    }
+
+    @Test
+    void limitsStoredTransfersUnderMemoryPressure() {
+        assertThat(sendCommands(MANAGER_KEY, 255, index -> encodeTransfer(A, FIRST, 1, "t" + index)))
+                .containsOnly(ResultCode.OK);
+        List<EncodedMessage> transfers = Stream.of("t255", "t256", "t0", "")
+                .map(clientId -> encodeTransfer(A, FIRST, 1, clientId))
+                .toList();
+        List<Output> outputs =
+                driver.executeInputs(Inputs.encodeMemoryPressure(), driver.encodeNextRequests(MANAGER_KEY, transfers));
+        assertThat(Output.selectMessages(outputs, ResultDecoder.class))
+                .extracting(ResultDecoder::code)
+                .containsExactly(ResultCode.OK, ResultCode.LIMIT_EXCEEDED, ResultCode.OK, ResultCode.OK);
+    }
+
+    @Test
+    void reportsTheOwnersRateLimitForASubAccount() {
+        driver.administerExchange(Commands.encodeSetAccount(A, 0, 7));
+        LoginOutputDecoder login = driver.logInKey(FIRST, false);
+        assertThat(List.of(login.accountId(), login.ownerId(), login.requestsPerSecond()))
+                .containsExactly(FIRST, A, 7);
+        assertThatThrownBy(() -> driver.administerExchange(EncodedMessage.encodeMessage(new SetAccountLimitsEncoder(), command -> command.accountId(FIRST).requestsPerSecond(8))))
+                .hasMessageContaining("INVALID_PARAMETER");
     }
 
     @Test
@@ -206,6 +234,36 @@ final class OwnerScenarioTest extends ScenarioSupport {
                 .isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(placeOrder(B, Side.SELL, 1, 100).filledLots()).isZero();
         assertThat(takeCancelReasons()).containsExactly(OrderReason.RISK_CONTROL);
+    }
+
+    @Test
+    void fillsNoStopThatABlockedKeyHasAmended() {
+        long orderId = placeOrder(A, Side.BUY, 1, 100, order -> {
+                    order.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+                    order.triggerPriceTicks = convertToTicks(101);
+                })
+                .orderId();
+        reportPrice(1, 101);
+        sendAsManager(Commands.encodeAmend(orderId, "", 50, 0));
+        assertThat(describeBook()).isEqualTo("50@100 |");
+        sendAsManager(encodeTradingState(RiskLevel.KEY, MANAGER_KEY, TradingState.BLOCKED));
+        assertThat(placeOrder(B, Side.SELL, 50, 100).filledLots()).isZero();
+    }
+
+    /** If the closing order rested, a reduce-only order could close the position, and the first would then open a short. */
+    @ParameterizedTest
+    @CsvSource({"10, 0, POSITION_LIMIT_EXCEEDED", "100, 1000, POSITION_NOTIONAL_LIMIT"})
+    void countsARestingClosingOrderTowardTheOwnersLimit(int maxLots, int maxNotional, ResultCode expectedCode) {
+        parameters.maxOrderLots = 10;
+        parameters.maxPositionLots = maxLots;
+        applyParameters();
+        sendAsManager(encodeRiskLimits(RiskLevel.OWNER, A, 0, convertToCash(maxNotional), false));
+        executeTrade(FIRST, SECOND, 10, 100);
+        assertThat(placeOrder(FIRST, Side.SELL, 10, 101).code()).isEqualTo(expectedCode);
+        placeOrder(B, Side.BUY, 10, 100);
+        assertThat(placeOrder(FIRST, Side.SELL, 10, 100, order -> order.timeInForce = TimeInForce.IOC)
+                        .filledLots())
+                .isEqualTo(10);
     }
 
     @Test

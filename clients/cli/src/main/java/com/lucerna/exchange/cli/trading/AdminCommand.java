@@ -141,7 +141,7 @@ public final class AdminCommand implements Subcommand {
                 names = "--requests-per-second",
                 paramLabel = "RATE",
                 required = true,
-                description = "Applies from the next login.")
+                description = "Must be 0 for a sub-account, which shares its owner's rate limit.")
         private int requestsPerSecond;
 
         @Override

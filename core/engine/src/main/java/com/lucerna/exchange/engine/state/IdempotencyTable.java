@@ -22,19 +22,19 @@ public final class IdempotencyTable {
 
     private final HashIndex entryByKey;
     /** An int32 for each account id. */
-    private final Region rejectionCounts;
+    private final Region orderlessCounts;
 
     private final long global;
     private final long hashSeed;
     private int oldestIndex;
     private int newestIndex;
-    private int totalRejectionCount;
+    private int totalOrderlessCount;
 
     IdempotencyTable(Store store, long global) {
         this.global = global;
         table = new Table(store, IdempotencyRecord.LAYOUT, EngineLimits.MAX_IDEMPOTENCY_ENTRIES);
         entryByKey = new HashIndex(store, "idempotency index", EngineLimits.MAX_IDEMPOTENCY_ENTRIES);
-        rejectionCounts = store.createRegion("rejection counts", (EngineLimits.MAX_ID + 1L) * Integer.BYTES);
+        orderlessCounts = store.createRegion("orderless entry counts", (EngineLimits.MAX_ID + 1L) * Integer.BYTES);
         hashSeed = store.getHashSeed();
     }
 
@@ -88,10 +88,10 @@ public final class IdempotencyTable {
         return table.getRecordCount() >= EngineLimits.MAX_IDEMPOTENCY_ENTRIES;
     }
 
-    /** The limits of known orders bound an account's other entries. */
-    public boolean hasRoomForRejection(int accountId, boolean hasMemoryPressure) {
-        return (!hasMemoryPressure && totalRejectionCount < EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT)
-                || UnsafeApi.getInt(getRejectionCountAddress(accountId)) < EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT;
+    /** Rejections and transfers are orderless. The limits of known orders bound an account's other entries. */
+    public boolean hasRoomForOrderlessEntry(int accountId, boolean hasMemoryPressure) {
+        return (!hasMemoryPressure && totalOrderlessCount < EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT)
+                || UnsafeApi.getInt(getOrderlessCountAddress(accountId)) < EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT;
     }
 
     /** Returns the entry of the account's transfer whose client id has {@code idHash}, or no record. */
@@ -139,7 +139,7 @@ public final class IdempotencyTable {
         }
         newestIndex = index;
         entryByKey.addEntry(hashKey(entry), index);
-        addRejectionCount(entry, 1);
+        addOrderlessCount(entry, 1);
     }
 
     public int getOldestIndex() {
@@ -182,22 +182,22 @@ public final class IdempotencyTable {
     private void freeOldestEntry() {
         long entry = table.getRecord(oldestIndex);
         entryByKey.removeEntry(hashKey(entry), oldestIndex);
-        addRejectionCount(entry, -1);
+        addOrderlessCount(entry, -1);
         oldestIndex = IdempotencyRecord.NEXT.get(entry);
         table.freeRecord(entry);
     }
 
-    private void addRejectionCount(long entry, int change) {
-        if (IdempotencyRecord.ORDER_ID.get(entry) == NO_ORDER_ID) {
-            long address = getRejectionCountAddress(IdempotencyRecord.ACCOUNT_ID.get(entry));
+    private void addOrderlessCount(long entry, int change) {
+        if (IdempotencyRecord.ORDER_ID.get(entry) <= NO_ORDER_ID) {
+            long address = getOrderlessCountAddress(IdempotencyRecord.ACCOUNT_ID.get(entry));
             UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);
-            totalRejectionCount += change;
+            totalOrderlessCount += change;
         }
     }
 
-    private long getRejectionCountAddress(int accountId) {
+    private long getOrderlessCountAddress(int accountId) {
         // The region is never declared used, so that a high id populates no pages of other ids.
-        return rejectionCounts.getAddress() + (long) accountId * Integer.BYTES;
+        return orderlessCounts.getAddress() + (long) accountId * Integer.BYTES;
     }
 
     private int hashKey(long entry) {

@@ -44,7 +44,7 @@ public final class OrderExtensionRecord {
     /** Derived: the index of the {@link StopSideRecord} of an open order with a trigger. */
     static final Field.Int32 STOP_SIDE = LAYOUT.addInt32("stopSide");
 
-    /** The key that placed an order with a trigger. */
+    /** The key that placed or last amended an order with a trigger. */
     public static final Field.Int32 KEY_ID = LAYOUT.addInt32("keyId");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(

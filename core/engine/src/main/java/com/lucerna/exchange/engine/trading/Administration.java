@@ -189,6 +189,8 @@ final class Administration {
     private ResultCode storeLimits(int accountId, int maxOpenOrders, int requestsPerSecond) {
         checkField(SetAccountDecoder.maxOpenOrdersId(), maxOpenOrders >= 0);
         checkField(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond >= 0);
+        // A sub-account shares its owner's rate limit.
+        checkField(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond == 0 || !state.owners.isSubAccount(accountId));
         if (state.getRules().reportsAccountChanges()
                 && state.accounts.hasAccount(accountId)
                 && AccountRecord.REQUESTS_PER_SECOND.get(state.accounts.getAccount(accountId)) != requestsPerSecond) {

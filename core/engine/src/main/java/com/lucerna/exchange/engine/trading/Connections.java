@@ -197,6 +197,7 @@ final class Connections {
     private void acceptLogin(LoginInputDecoder login, int subAccountId, int shardId, long session) {
         int keyAccountId = SessionRecord.ACCOUNT_ID.get(session);
         int accountId = state.owners.ownsAccount(keyAccountId, subAccountId) ? subAccountId : keyAccountId;
+        int ownerId = state.owners.getOwnerId(accountId);
         int listenKeyGeneration = listenKeys.refreshAtLogin(session);
         beginLoginOutput(login, shardId, LoginStatus.ACCEPTED)
                 .position(GlobalRecord.POSITION.get(state.global))
@@ -204,7 +205,8 @@ final class Connections {
                 .sessionId(SessionRecord.SESSION_ID.get(session))
                 .connectionId(SessionRecord.CONNECTION_ID.get(session))
                 .accountId(accountId)
-                .requestsPerSecond(AccountRecord.REQUESTS_PER_SECOND.get(state.accounts.getAccount(accountId)))
+                .ownerId(ownerId == accountId ? 0 : ownerId)
+                .requestsPerSecond(AccountRecord.REQUESTS_PER_SECOND.get(state.accounts.getAccount(ownerId)))
                 .connectionNumber(SessionRecord.CONNECTION_NUMBER.get(session))
                 .lastSequence(SessionRecord.LAST_SEQUENCE.get(session));
         loginOutput.buffer().putByte(loginOutput.offset() + LoginOutputEncoder.scopesEncodingOffset(), (byte)

@@ -106,7 +106,6 @@ final class OwnerCommands {
         long ownerAccount = state.accounts.getAccount(ownerId);
         long account = state.accounts.claimAccount(accountId);
         AccountRecord.MAX_OPEN_ORDERS.set(account, AccountRecord.MAX_OPEN_ORDERS.get(ownerAccount));
-        AccountRecord.REQUESTS_PER_SECOND.set(account, AccountRecord.REQUESTS_PER_SECOND.get(ownerAccount));
         long member = owners.addMember(accountId, ownerId);
         MemberRecord.NAME.set(member, name);
         MemberRecord.CREATE_TIME_MS.set(member, state.getNowMs());
@@ -135,7 +134,7 @@ final class OwnerCommands {
             result.setRetryFlag(Flag.YES);
             return ResultCode.OK;
         }
-        if (state.idempotency.isFull()) {
+        if (state.idempotency.isFull() || (idLength > 0 && !state.idempotency.hasRoomForOrderlessEntry(ownerId, state.hasMemoryPressure))) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         ResultCode code = ledger.transferCash(

@@ -6,10 +6,12 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The results of web orders and transfers, from rules version 5. It compares whole requests where the production engine compares hashes. */
 final class IdempotencyEntries {
@@ -50,8 +52,8 @@ final class IdempotencyEntries {
 
     /** Returns the answer to a transfer that repeats {@code clientId}. */
     Optional<Outcome> findTransfer(Account owner, String clientId, EncodedMessage message) {
-        transfers.removeIf(transfer -> transfer.expireTimeMs <= getServiceMs());
         return transfers.stream()
+                .filter(transfer -> transfer.expireTimeMs > getServiceMs())
                 .filter(transfer -> transfer.ownerId == owner.id && transfer.clientId.equals(clientId))
                 .findFirst()
                 .map(transfer -> transfer.request.equals(formatRequest(message))
@@ -68,17 +70,18 @@ final class IdempotencyEntries {
         return entries.size() + transfers.size() >= 1 << 27;
     }
 
-    boolean hasRoomForRejection(Account account) {
-        List<Entry> rejections =
-                entries.stream().filter(entry -> entry.order.id == 0).toList();
-        return (!state.hasMemoryPressure && rejections.size() < 1 << 25)
-                || rejections.stream()
-                                .filter(entry -> entry.order.account.id == account.id)
-                                .count()
-                        < 256;
+    /** Rejections and transfers are orderless. */
+    boolean hasRoomForOrderlessEntry(Account account) {
+        List<Integer> accountIds = Stream.concat(
+                        entries.stream().filter(entry -> entry.order.id == 0).map(entry -> entry.order.account.id),
+                        transfers.stream().map(Transfer::ownerId))
+                .toList();
+        return (!state.hasMemoryPressure && accountIds.size() < 1 << 25)
+                || Collections.frequency(accountIds, account.id) < 256;
     }
 
     void removeExpiredEntries(int inputBytes) {
+        transfers.removeIf(transfer -> transfer.expireTimeMs <= getServiceMs());
         entries.stream()
                 .takeWhile(this::isExpired)
                 .limit(1_024 + inputBytes / 16)

@@ -88,7 +88,7 @@ final class OrderEntry {
             return outcome;
         } catch (Rejection rejection) {
             if (state.hasRules(RulesVersion.V5)) {
-                require(idempotency.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
+                require(idempotency.hasRoomForOrderlessEntry(account), ResultCode.NOT_EXECUTED);
                 idempotency.addResult(createOrder(account, order.market, request), message, rejection.getCode());
             } else {
                 require(registry.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
@@ -353,6 +353,7 @@ final class OrderEntry {
             market.getBook(order.side).remove(order);
             order.priceTicks = priceTicks;
             order.quantityLots = quantityLots;
+            order.keyId = state.hasRules(RulesVersion.V5) ? state.senderKeyId : 0;
             matching.executeOrder(order, OrderReason.AMENDED, listedPriceTicks);
         }
         return Outcome.describeOrder(ResultCode.OK, order);

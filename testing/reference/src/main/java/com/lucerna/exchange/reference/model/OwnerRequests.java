@@ -87,7 +87,6 @@ final class OwnerRequests {
         }
         Account account = state.ensureAccount(accountId);
         account.maxOpenOrders = owner.maxOpenOrders;
-        account.requestsPerSecond = owner.requestsPerSecond;
         ownership.subAccounts.put(accountId, new Ownership.SubAccount(accountId, owner.id, name, state.nowMs));
         return Outcome.createFromCode(ResultCode.OK, accountId);
     }
@@ -134,7 +133,7 @@ final class OwnerRequests {
         var clientId = new String(idBytes, StandardCharsets.ISO_8859_1);
         checkField(TransferDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
         return idempotency.findTransfer(owner, clientId, message).orElseGet(() -> {
-            require(!idempotency.isFull(), ResultCode.LIMIT_EXCEEDED);
+            require(!idempotency.isFull() && (clientId.isEmpty() || idempotency.hasRoomForOrderlessEntry(owner)), ResultCode.LIMIT_EXCEEDED);
             ledger.transferCash(source, target, command.amount());
             long transferNumber = transferCounts.merge(owner.id, 1L, Long::sum);
             if (!clientId.isEmpty()) {

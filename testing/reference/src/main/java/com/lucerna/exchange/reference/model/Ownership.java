@@ -111,7 +111,11 @@ final class Ownership {
                 && addedLots > 0
                 && order.account.computeExposureLots(market, order.side) + addedLots > 0;
         long accountLots = addsExposure ? sumGrossLots(List.of(order.account), order) + addedLots : 0;
-        long ownerLots = addsExposure ? sumGrossLots(listAccounts(owner), order) + addedLots : 0;
+        boolean sharesSide = sumGrossLots(listAccounts(owner), order) > sumGrossLots(List.of(order.account), order);
+        boolean addsRestingLots = !order.isReduceOnly && addedLots > 0 && order.canRest();
+        long ownerLots = addsExposure || (sharesSide && addsRestingLots)
+                ? sumGrossLots(listAccounts(owner), order) + addedLots
+                : 0;
         for (Target target :
                 List.of(owner, new Target(RiskLevel.ACCOUNT, order.account.id), new Target(RiskLevel.KEY, keyId))) {
             requireAt(target, getTradingState(target) != TradingState.BLOCKED, ResultCode.TRADING_BLOCKED);
@@ -131,7 +135,7 @@ final class Ownership {
             }
         }
         require(
-                ownerLots == accountLots || ownerLots <= market.parameters.maxPositionLots,
+                !sharesSide || ownerLots <= market.parameters.maxPositionLots,
                 ResultCode.POSITION_LIMIT_EXCEEDED);
     }
 

@@ -109,6 +109,7 @@ final class Sessions {
         Account account = state.ownership.getOwnerId(subAccountId) == session.key.account().id
                 ? state.getAccount(subAccountId)
                 : session.key.account();
+        int ownerId = state.ownership.getOwnerId(account.id);
         int listenKeyGeneration = listenKeys.refreshAtLogin(session);
         LoginOutputEncoder output = events.beginMessage(new LoginOutputEncoder())
                 .position(state.position)
@@ -118,7 +119,8 @@ final class Sessions {
                 .sessionId(session.id)
                 .connectionId(session.connectionId)
                 .accountId(account.id)
-                .requestsPerSecond(account.requestsPerSecond)
+                .ownerId(ownerId == account.id ? 0 : ownerId)
+                .requestsPerSecond(state.getAccount(ownerId).requestsPerSecond)
                 .connectionNumber(session.connectionNumber)
                 .lastSequence(session.lastSequence);
         output.buffer().putByte(output.scopes().offset(), session.key.scopes());

@@ -175,7 +175,7 @@ public final class OrderCommands {
         }
         if (code == ResultCode.OK) {
             idempotency.addOrder(accountId, requestHash, result.getOrderId());
-        } else if (idempotency.hasRoomForRejection(accountId, state.hasMemoryPressure)) {
+        } else if (idempotency.hasRoomForOrderlessEntry(accountId, state.hasMemoryPressure)) {
             idempotency.addRejection(
                     accountId,
                     requestHash,
@@ -303,6 +303,7 @@ public final class OrderCommands {
         ResultCode code = entryChecks.checkEntry(request, position, market);
         if (code == ResultCode.OK) {
             removeAndSetTerms(order, market, priceTicks, lots);
+            storeKeyOfStop(order);
             matcher.executeOrder(order, market, OrderReason.AMENDED, oldPriceTicks);
         }
         return code;
@@ -423,10 +424,17 @@ public final class OrderCommands {
             OrderExtensionRecord.TRIGGER_KIND.set(extension, triggerKind);
             OrderExtensionRecord.TRIGGER_PRICE_TICKS.set(extension, (int) triggerPriceTicks);
             OrderExtensionRecord.EXPIRE_TIME_MS.set(extension, expireTimeMs);
-            if (triggerKind != 0 && state.getRules().storesKeysOfStops()) {
-                OrderExtensionRecord.KEY_ID.set(extension, entryChecks.risk.keyId);
-            }
+            storeKeyOfStop(order);
         }
         return order;
+    }
+
+    /** A stop is subject to the risk controls of the last key that passed the entry checks for it. */
+    private void storeKeyOfStop(long order) {
+        if (getTriggerPriceTicks(order) != 0 && state.getRules().storesKeysOfStops()) {
+            long extension = knownOrders.getExtension(order);
+            knownOrders.extensions.prepareWrite(extension);
+            OrderExtensionRecord.KEY_ID.set(extension, entryChecks.risk.keyId);
+        }
     }
 }

@@ -63,12 +63,16 @@ public final class RiskChecks {
         long owner = owners.getOwner(member);
         int side = request.getSide();
 
-        boolean addsExposure = addedLots > 0
-                && !request.hasAttribute(OrderRecord.REDUCE_ONLY)
+        boolean addsLots = addedLots > 0 && !request.hasAttribute(OrderRecord.REDUCE_ONLY);
+        boolean addsExposure = addsLots
                 && PositionRecord.getOpenLots(position, side) + addedLots
                         > Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
         long accountLots = addsExposure ? getGrossLots(position, side) + addedLots : 0;
-        long ownerLots = addsExposure ? sumGrossLots(owner, market, side) + addedLots : 0;
+        // A closing order that rests opens a position if a reduce-only order closes the present one first.
+        long otherLots = addsExposure || (addsLots && OrderRecord.canRest(request.attributes))
+                ? sumGrossLots(owner, market, side) - getGrossLots(position, side)
+                : 0;
+        long ownerLots = otherLots > 0 ? otherLots + getGrossLots(position, side) + addedLots : accountLots;
 
         ResultCode code = checkControl(RiskLevel.OWNER, owner, request, market, ownerLots);
         if (code == ResultCode.OK) {
@@ -77,8 +81,7 @@ public final class RiskChecks {
         if (code == ResultCode.OK) {
             code = checkControl(RiskLevel.KEY, keys.getRecord(keyId), request, market, accountLots);
         }
-        boolean isOverMarketLimit =
-                ownerLots > Math.max(accountLots, MarketRecord.MAX_POSITION_LOTS.get(market.record));
+        boolean isOverMarketLimit = otherLots > 0 && ownerLots > MarketRecord.MAX_POSITION_LOTS.get(market.record);
         return code == ResultCode.OK && isOverMarketLimit ? ResultCode.POSITION_LIMIT_EXCEEDED : code;
     }
 
