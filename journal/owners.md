@@ -45,10 +45,12 @@ One run through the test driver, with warm caches and its copies included, took 
 | Find | Fix | Cost |
 | --- | --- | --- |
 | A closing order was exempt from the owner's position limits. It could rest, a reduce-only order could close the position, and it then opened the opposite one. Each account could so reach the whole limit | It counts while another account has lots on its side | At the limit, a close must be reduce-only or immediate |
+| A `read` key, or a drop copy of a sub-account, cancelled all orders of the key's account through cancel-on-disconnect | Rules version 5 ignores the flag of such a session | A watchdog's key needs `trade` |
 | A key could enlarge another key's fired stop, which then traded although the first key was blocked | An amend stores its key | |
 | Transfers with client ids grew the shared idempotency table without a bound for the owner, also under memory pressure | They share the bound of rejections | 256 in 10 minutes under memory pressure |
 | Each sub-account had its own rate limit, so an owner had 65 times its rate, and lowering its limit left theirs | One budget for the owner | A program can starve the orders and cancels of the others, but not the risk commands |
 
+On a cluster upgraded from b9a7f895, the command line got no foreign account or secret, also under a leader with rules version 4 and during a rotation. A block survived a trading key and a restart.
 Reading found no way to create money: a transfer passes a withdrawal's checks and resets the source's scan level, both rates of a trade are clamped at the fill, and each fee rounds up.
 
 Open, from reading only: a gateway of release b9a7f895 forwards a client's own `minId`, with which a `manage` key could take the last key id.

@@ -71,6 +71,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V5;
     }
 
+    /** A login's {@code cancelOnDisconnect} is ignored if its key lacks the trade scope, or if it selects a sub-account. */
+    public boolean requiresTradingForCancelOnDisconnect() {
+        return version >= RulesVersion.V5;
+    }
+
     /** A stop keeps the id of the key that placed it, whose risk control applies when it fires. */
     public boolean storesKeysOfStops() {
         return version >= RulesVersion.V5;

@@ -24,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
@@ -118,8 +119,29 @@ final class OwnerScenarioTest extends ScenarioSupport {
         LoginOutputDecoder login = driver.logInKey(FIRST, false);
         assertThat(List.of(login.accountId(), login.ownerId(), login.requestsPerSecond()))
                 .containsExactly(FIRST, A, 7);
-        assertThatThrownBy(() -> driver.administerExchange(EncodedMessage.encodeMessage(new SetAccountLimitsEncoder(), command -> command.accountId(FIRST).requestsPerSecond(8))))
+        assertThatThrownBy(() -> driver.administerExchange(EncodedMessage.encodeMessage(
+                        new SetAccountLimitsEncoder(),
+                        command -> command.accountId(FIRST).requestsPerSecond(8))))
                 .hasMessageContaining("INVALID_PARAMETER");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 1", "3, 11, 1", "3, 0, 0"})
+    void cancelsOnDisconnectOnlyIfTheSessionCanTrade(int scopes, int subAccountId, int expectedOrderCount) {
+        placeOrder(A, Side.BUY, 1, 96);
+        int keyId = (int) sendAsManager(encodeCreateKey(A, scopes, 0)).value();
+        LoginOutputDecoder login = Output.selectMessages(
+                        driver.executeInputs(EncodedMessage.encodeMessage(
+                                new SubAccountLoginInputEncoder(),
+                                input -> input.keyId(keyId)
+                                        .cancelOnDisconnect(Flag.YES)
+                                        .connectionNumber(1)
+                                        .subAccountId(subAccountId))),
+                        LoginOutputDecoder.class)
+                .getFirst();
+        driver.executeInputs(Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false));
+        IntStream.range(0, 30).forEach(_ -> driver.advanceTime(1_000));
+        assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(expectedOrderCount);
     }
 
     @Test

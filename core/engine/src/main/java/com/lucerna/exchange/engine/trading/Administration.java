@@ -190,7 +190,9 @@ final class Administration {
         checkField(SetAccountDecoder.maxOpenOrdersId(), maxOpenOrders >= 0);
         checkField(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond >= 0);
         // A sub-account shares its owner's rate limit.
-        checkField(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond == 0 || !state.owners.isSubAccount(accountId));
+        checkField(
+                SetAccountDecoder.requestsPerSecondId(),
+                requestsPerSecond == 0 || !state.owners.isSubAccount(accountId));
         if (state.getRules().reportsAccountChanges()
                 && state.accounts.hasAccount(accountId)
                 && AccountRecord.REQUESTS_PER_SECOND.get(state.accounts.getAccount(accountId)) != requestsPerSecond) {

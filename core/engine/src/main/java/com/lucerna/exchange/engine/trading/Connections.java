@@ -190,7 +190,12 @@ final class Connections {
         SessionRecord.CONNECTION_NUMBER.set(session, login.connectionNumber());
         SessionRecord.LOGIN_ID.set(session, login.loginId());
         sessions.setConnected(session, shardId);
-        SessionRecord.CANCEL_ON_DISCONNECT.set(session, login.cancelOnDisconnectRaw());
+        boolean canTrade = (SessionRecord.SCOPES.get(session) & KeyRecord.TRADE_SCOPE) != 0 && subAccountId == 0;
+        SessionRecord.CANCEL_ON_DISCONNECT.set(
+                session,
+                canTrade || !state.getRules().requiresTradingForCancelOnDisconnect()
+                        ? login.cancelOnDisconnectRaw()
+                        : 0);
         acceptLogin(login, subAccountId, shardId, session);
     }
 

@@ -134,7 +134,8 @@ final class OwnerCommands {
             result.setRetryFlag(Flag.YES);
             return ResultCode.OK;
         }
-        if (state.idempotency.isFull() || (idLength > 0 && !state.idempotency.hasRoomForOrderlessEntry(ownerId, state.hasMemoryPressure))) {
+        if (state.idempotency.isFull()
+                || (idLength > 0 && !state.idempotency.hasRoomForOrderlessEntry(ownerId, state.hasMemoryPressure))) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         ResultCode code = ledger.transferCash(

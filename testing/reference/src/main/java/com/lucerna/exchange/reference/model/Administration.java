@@ -165,7 +165,11 @@ final class Administration {
 
     private void setLimits(int accountId, int maxOpenOrders, int requestsPerSecond) {
         checkRange(SetAccountDecoder.maxOpenOrdersId(), maxOpenOrders, 0, Integer.MAX_VALUE);
-        checkRange(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond, 0, state.ownership.subAccounts.containsKey(accountId) ? 0 : Integer.MAX_VALUE);
+        checkRange(
+                SetAccountDecoder.requestsPerSecondId(),
+                requestsPerSecond,
+                0,
+                state.ownership.subAccounts.containsKey(accountId) ? 0 : Integer.MAX_VALUE);
         if (state.hasRules(RulesVersion.V5)
                 && state.accounts.containsKey(accountId)
                 && state.getAccount(accountId).requestsPerSecond != requestsPerSecond) {

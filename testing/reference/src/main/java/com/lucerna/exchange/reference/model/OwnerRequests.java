@@ -133,7 +133,9 @@ final class OwnerRequests {
         var clientId = new String(idBytes, StandardCharsets.ISO_8859_1);
         checkField(TransferDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
         return idempotency.findTransfer(owner, clientId, message).orElseGet(() -> {
-            require(!idempotency.isFull() && (clientId.isEmpty() || idempotency.hasRoomForOrderlessEntry(owner)), ResultCode.LIMIT_EXCEEDED);
+            require(
+                    !idempotency.isFull() && (clientId.isEmpty() || idempotency.hasRoomForOrderlessEntry(owner)),
+                    ResultCode.LIMIT_EXCEEDED);
             ledger.transferCash(source, target, command.amount());
             long transferNumber = transferCounts.merge(owner.id, 1L, Long::sum);
             if (!clientId.isEmpty()) {

@@ -134,9 +134,7 @@ final class Ownership {
                         ResultCode.POSITION_NOTIONAL_LIMIT);
             }
         }
-        require(
-                !sharesSide || ownerLots <= market.parameters.maxPositionLots,
-                ResultCode.POSITION_LIMIT_EXCEEDED);
+        require(!sharesSide || ownerLots <= market.parameters.maxPositionLots, ResultCode.POSITION_LIMIT_EXCEEDED);
     }
 
     private static void requireAt(Target target, boolean condition, ResultCode code) {

@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
@@ -74,12 +75,12 @@ final class Sessions {
             if (isNew) {
                 state.sessions.add(session);
             }
-            connectSession(shardId, session, login);
+            connectSession(shardId, session, login, subAccountId);
             acceptLogin(shardId, session, subAccountId);
         }
     }
 
-    private void connectSession(int shardId, Session session, LoginInputDecoder login) {
+    private void connectSession(int shardId, Session session, LoginInputDecoder login, int subAccountId) {
         if (session.isConnected) {
             emitSessionEnded(session, SessionEndReason.SUPERSEDED);
         }
@@ -91,7 +92,9 @@ final class Sessions {
         session.connectionNumber = login.connectionNumber();
         session.loginId = login.loginId();
         session.isConnected = true;
-        session.cancelsOnDisconnect = login.cancelOnDisconnect() == Flag.YES;
+        boolean isReader = subAccountId != 0 || !ScopesDecoder.trade(session.key.scopes());
+        session.cancelsOnDisconnect =
+                login.cancelOnDisconnect() == Flag.YES && !(isReader && state.hasRules(RulesVersion.V5));
         state.timerDeadlinesMs.remove(new ExchangeState.TimerId(true, session.id, 0));
     }
 
