@@ -39,9 +39,9 @@ final class NextRelease {
                     "%s.introduceFields(" + RULES_VERSION + ", TRADE_COUNT)"),
             new Edit(
                     "Matcher.java",
-                    "trade.computeTakerFee()",
+                    "trade.computeFee(state.feeTiers.getTakerFeePpm(OrderRecord.ACCOUNT_ID.get(taker), market))",
                     "(state.getRulesVersion() >= " + RULES_VERSION + " ? trade.chargeRisingFee() : %s)"),
-            new Edit("Trade.java", "public long computeTakerFee() {", """
+            new Edit("Trade.java", "public long computeFee(int feePpm) {", """
                     public long chargeRisingFee() {
                         return computeFee(MarketRecord.TAKER_FEE_PPM.get(market.record)
                                 + %d * (int) MarketRecord.TRADE_COUNT.add(market.record, 1));
