@@ -107,3 +107,30 @@ One run each, in this order, on one quiet host, with the temporary build. Times 
 | Aeron with bursts, two runs | | 0.82, 0.82 | 1.30, 1.40 | 4.9, 2.2 | 12, 10 |
 
 Ten of the reference run's 120 seconds had a maximum of 19 to 74 ms. Their cause is unknown; no safepoint of an operator or a gateway exceeded 6.5 ms.
+They were at run seconds 30 to 52 and 99 to 116, and the checkpoints start at 60 and 120.
+
+Two more runs, on a busy host, traced long duty cycles, safepoints and the disk's progress. Neither had such a series of stalls, so they do not show whether `SCHED_FIFO` contributes.
+
+| Writers | Steal, s | p50 | p99 | p99.9 | Maximum | In the second of the maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| Normal priority | 33 | 0.99 | 4.86 | 8.0 | 35 | One operator collected garbage, and its feed thread had a duty cycle of 32 ms, with all four samples in `clear_page_erms` |
+| `SCHED_FIFO` | 54 | 1.02 | 4.05 | 6.1 | 24 | A gateway's sync took 52 ms, and the operators' snapshot and registry threads had duty cycles of up to 105 ms |
+
+## Comparison with 47be20bf
+
+`reference.toml`, unchanged and untraced, in this order on one machine. Steal covers the whole command, and times are in ms. No run refused a message or violated a promise.
+
+| Commit | Steal, s | p50 | p99 | p99.9 | Maximum | Maximum in the warm-up | Seconds above 10 ms | Full feed, p99 | Checkpoint registered, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 47be20bf | 254 | 0.89 | 5.95 | 13.6 | 37 | 73 | 19 | 16.9 | Within 30 |
+| 3fa79aae | 1 | 0.81 | 1.50 | 2.8 | 39 | 45 | 1 | 6.9 | 34 |
+| 47be20bf | 1 | 0.76 | 1.97 | 4.6 | 30 | 37 | 6 | 4.9 | Within 30 |
+| 3fa79aae | 0 | 0.72 | 1.34 | 3.0 | 35 | 125 | 7 | 7.0 | 42 |
+| 47be20bf | 0 | 0.70 | 1.82 | 2.9 | 9 | 95 | 0 | 4.1 | Within 30 |
+| 3fa79aae | 0 | 0.68 | 2.10 | 99 | 189 | 60 | 48 | 12.6 | 37 |
+
+The median p99 fell from 1.97 to 1.50 ms, which is 1.1 times Aeron's. The ranges overlap, and only 47be20bf had a run on a busy host.
+**The full feed and the registration of checkpoints became slower,** and now miss their bounds on a quiet host.
+
+Both builds have stalls of 20 to 40 ms without steal, but only the newer code has had long series of them, in two of its four runs on a quiet host.
+In the last run the p99 was 1.54 ms during checkpoints and 9.6 ms outside them. Whether the code or the host's disk causes the series is unknown.
