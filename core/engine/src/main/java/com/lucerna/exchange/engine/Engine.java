@@ -28,6 +28,26 @@ public interface Engine extends AutoCloseable {
     void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output);
 
     /**
+     * Has the effect of {@link #execute} for each batch in turn, and sets each one's {@link BatchList#getOutputEnd output end}. It
+     * prefetches across the batches, and uses several threads where that is faster. About 512 KiB of inputs are best.
+     */
+    default void executeBatches(BatchList batches, OutputBuffer output) {
+        for (int i = 0; i < batches.getBatchCount(); i++) {
+            execute(
+                    batches.getPosition(i),
+                    batches.getTimeMs(i),
+                    batches.getInputs(),
+                    batches.getInputOffset(i),
+                    batches.getInputLength(i),
+                    output);
+            batches.setOutputEnd(i, output.getLength());
+        }
+    }
+
+    /** Lets {@link #executeBatches} use {@code threadCount} threads, the caller's included. It starts at 1, and affects no result. */
+    default void setThreadCount(int threadCount) {}
+
+    /**
      * Loads into the processor's cache what the next batches will touch. It changes no state, and calling it is optional.
      * The cache misses of one call overlap, so it speeds up a backlog of small batches. Calls may run any number of
      * batches ahead and may overlap: a frame of requests that was covered recently is skipped, here and when it executes.
