@@ -39,6 +39,10 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    public boolean recordsTermStarts() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean logsWitnessSet() {
         return version >= RulesVersion.V5;
     }

@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  *   8 int64 input position    16 int64 log time         24 int64 epoch in progress
  *  32 int32 generation        36 int32 rules version
  *  40 output hash             72 {@link HandoffPlan}
- * 128 {@link ArchiveProgress} and the mask of excluded gateways, if the rules log them;
+ * 128 {@link ArchiveProgress}, the mask of excluded gateways and {@link TermHistory}, each if the rules have it;
  *     then int64 aborted announcement ids, to the end
  * </pre>
  */
@@ -60,23 +60,29 @@ public final class ClusterChunk {
         }
         byte[] outputHash = new byte[OutputChain.HASH_BYTES];
         buffer.getBytes(offset + HASH_OFFSET, outputHash);
+        int rulesVersion = buffer.getInt(offset + 36, LITTLE_ENDIAN);
         ArchiveProgress archiveProgress = ArchiveProgress.INITIAL;
-        int idsOffset = FIXED_BYTES;
-        if (ArchiveProgress.isLogged(buffer.getInt(offset + 36, LITTLE_ENDIAN))) {
-            try {
-                archiveProgress = ArchiveProgress.decode(buffer, offset + FIXED_BYTES, length - FIXED_BYTES);
-            } catch (IllegalArgumentException e) {
-                throw new StateFormatException("cluster chunk is malformed: " + e.getMessage());
-            }
-            idsOffset += archiveProgress.getEncodedBytes();
-        }
         Set<Integer> excludedGateways = Set.of();
-        if (ClusterState.logsWitnessSet(buffer.getInt(offset + 36, LITTLE_ENDIAN))) {
-            if (length < idsOffset + ExclusionRecord.MASK_BYTES) {
-                throw new StateFormatException("cluster chunk of length=" + length + " lacks the excluded gateways");
+        TermHistory termHistory = TermHistory.EMPTY;
+        int idsOffset = FIXED_BYTES;
+        try {
+            if (ArchiveProgress.isLogged(rulesVersion)) {
+                archiveProgress = ArchiveProgress.decode(buffer, offset + idsOffset, length - idsOffset);
+                idsOffset += archiveProgress.getEncodedBytes();
             }
-            excludedGateways = ExclusionRecord.decodeMask(buffer, offset + idsOffset);
-            idsOffset += ExclusionRecord.MASK_BYTES;
+            if (ClusterState.logsWitnessSet(rulesVersion)) {
+                if (length < idsOffset + ExclusionRecord.MASK_BYTES) {
+                    throw new IllegalArgumentException("length=" + length + " lacks the excluded gateways");
+                }
+                excludedGateways = ExclusionRecord.decodeMask(buffer, offset + idsOffset);
+                idsOffset += ExclusionRecord.MASK_BYTES;
+            }
+            if (ClusterState.recordsTermStarts(rulesVersion)) {
+                termHistory = TermHistory.decode(buffer, offset + idsOffset, length - idsOffset);
+                idsOffset += termHistory.getEncodedBytes();
+            }
+        } catch (IllegalArgumentException e) {
+            throw new StateFormatException("cluster chunk is malformed: " + e.getMessage());
         }
         List<Long> abortedIds = new ArrayList<>();
         for (int idOffset = idsOffset; idOffset < length; idOffset += Long.BYTES) {
@@ -87,11 +93,12 @@ public final class ClusterChunk {
                 buffer.getLong(offset + 16, LITTLE_ENDIAN),
                 buffer.getLong(offset + 24, LITTLE_ENDIAN),
                 buffer.getInt(offset + 32, LITTLE_ENDIAN),
-                buffer.getInt(offset + 36, LITTLE_ENDIAN),
+                rulesVersion,
                 HandoffPhase.values()[phaseCode],
                 HandoffPlan.decode(buffer, offset + PLAN_OFFSET),
                 archiveProgress,
                 excludedGateways,
+                termHistory,
                 abortedIds);
         return new ClusterChunk(state, outputHash);
     }
@@ -105,7 +112,10 @@ public final class ClusterChunk {
         byte[] excludedMask = ClusterState.logsWitnessSet(state.getRulesVersion())
                 ? ExclusionRecord.encodeMask(state.getExcludedGateways())
                 : new byte[0];
-        int idsOffset = FIXED_BYTES + archiveBytes.length + excludedMask.length;
+        byte[] termBytes = ClusterState.recordsTermStarts(state.getRulesVersion())
+                ? state.getTermHistory().encode()
+                : new byte[0];
+        int idsOffset = FIXED_BYTES + archiveBytes.length + excludedMask.length + termBytes.length;
         byte[] bytes = new byte[idsOffset + abortedIds.size() * Long.BYTES];
         var buffer = new UnsafeBuffer(bytes);
         buffer.putInt(0, FORMAT_VERSION, LITTLE_ENDIAN);
@@ -119,6 +129,7 @@ public final class ClusterChunk {
         state.getPlan().encode(buffer, PLAN_OFFSET);
         buffer.putBytes(FIXED_BYTES, archiveBytes);
         buffer.putBytes(FIXED_BYTES + archiveBytes.length, excludedMask);
+        buffer.putBytes(idsOffset - termBytes.length, termBytes);
         for (int i = 0; i < abortedIds.size(); i++) {
             buffer.putLong(idsOffset + i * Long.BYTES, abortedIds.get(i), LITTLE_ENDIAN);
         }

@@ -20,6 +20,7 @@ public final class ClusterState {
     private HandoffPlan plan;
     private ArchiveProgress archiveProgress;
     private Set<Integer> excludedGateways;
+    private TermHistory termHistory;
     /** An aborted id is never announced again, because a certificate that voids it may exist. */
     private final List<Long> abortedIds;
 
@@ -33,6 +34,7 @@ public final class ClusterState {
             HandoffPlan plan,
             ArchiveProgress archiveProgress,
             Set<Integer> excludedGateways,
+            TermHistory termHistory,
             List<Long> abortedIds) {
         this.position = position;
         this.timeMs = timeMs;
@@ -43,6 +45,7 @@ public final class ClusterState {
         this.plan = plan;
         this.archiveProgress = archiveProgress;
         this.excludedGateways = excludedGateways;
+        this.termHistory = termHistory;
         this.abortedIds = new ArrayList<>(abortedIds);
     }
 
@@ -58,6 +61,7 @@ public final class ClusterState {
                 HandoffPlan.NONE,
                 ArchiveProgress.INITIAL,
                 Set.of(),
+                TermHistory.EMPTY,
                 List.of());
     }
 
@@ -72,6 +76,7 @@ public final class ClusterState {
                 plan,
                 archiveProgress,
                 excludedGateways,
+                termHistory,
                 abortedIds);
     }
 
@@ -125,6 +130,7 @@ public final class ClusterState {
             case WITNESS_SET ->
                 excludedGateways = ExclusionRecord.decodeMask(entry.getBuffer(), entry.getPayloadOffset());
         }
+        termHistory = recordsTermStarts(rulesVersion) ? termHistory.applyEntry(entry) : TermHistory.EMPTY;
         return true;
     }
 
@@ -209,6 +215,14 @@ public final class ClusterState {
     /** Returns the indexes of the gateways that are no witnesses, and so must get no outputs. */
     public Set<Integer> getExcludedGateways() {
         return excludedGateways;
+    }
+
+    static boolean recordsTermStarts(int rulesVersion) {
+        return new Rules(rulesVersion).recordsTermStarts();
+    }
+
+    public TermHistory getTermHistory() {
+        return termHistory;
     }
 
     public int getAbortedCount() {

@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <pre>
  *  0 uint8 format version
  *  1 uint8 {@link EntryKind}
- *  2 uint16 zero
+ *  2 uint16 low bits of the Raft term in which it was first logged; 0 from earlier releases
  *  4 int32 generation of the cluster that first logged the entry
  *  8 int64 input position
  * 16 int64 log time in Unix milliseconds
@@ -31,6 +31,7 @@ public final class LogEntry {
 
     private static final int FORMAT_VERSION = 1;
     private static final int KIND_OFFSET = 1;
+    private static final int TERM_OFFSET = 2;
     private static final int GENERATION_OFFSET = 4;
     private static final int POSITION_OFFSET = 8;
     private static final int TIME_OFFSET = 16;
@@ -48,6 +49,10 @@ public final class LogEntry {
         buffer.putLong(offset + POSITION_OFFSET, position, LITTLE_ENDIAN);
         buffer.putLong(offset + TIME_OFFSET, timeMs, LITTLE_ENDIAN);
         putExpectedHashPrefix(buffer, offset, NO_EXPECTED_HASH);
+    }
+
+    public static void putTerm(MutableDirectBuffer buffer, int offset, long term) {
+        buffer.putShort(offset + TERM_OFFSET, (short) term, LITTLE_ENDIAN);
     }
 
     public static void putExpectedHashPrefix(MutableDirectBuffer buffer, int offset, long hashPrefix) {
@@ -79,6 +84,12 @@ public final class LogEntry {
 
     public int getGeneration() {
         return buffer.getInt(offset + GENERATION_OFFSET, LITTLE_ENDIAN);
+    }
+
+    /** Returns a number that differs between the entries of successive leaders, also of different clusters. */
+    long getTermId() {
+        return (long) getGeneration() << Short.SIZE
+                | Short.toUnsignedInt(buffer.getShort(offset + TERM_OFFSET, LITTLE_ENDIAN));
     }
 
     public long getPosition() {

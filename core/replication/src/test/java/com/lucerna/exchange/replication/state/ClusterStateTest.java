@@ -3,10 +3,12 @@ package com.lucerna.exchange.replication.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.StateFormatException;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +84,24 @@ class ClusterStateTest {
     }
 
     /** Returns the number of steps that took effect. */
+    @Test
+    void recordsTheStartOfEachRecentTermThroughASnapshot() {
+        ClusterState current = ClusterState.createGenesis(BLUE, RulesVersion.V5);
+        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
+        for (long position = 1; position <= 2 * (TermHistory.MAX_TERM_COUNT + 1); position++) {
+            LogEntry.putHeader(buffer, 0, EntryKind.BATCH, BLUE, position, 10 * position);
+            LogEntry.putTerm(buffer, 0, 65_000 + (position + 1) / 2);
+            current.applyEntry(new LogEntry().wrap(buffer, 0, buffer.capacity()));
+        }
+        byte[] bytes = new ClusterChunk(current, new byte[OutputChain.HASH_BYTES]).encode();
+        TermHistory terms = ClusterChunk.decode(new UnsafeBuffer(bytes), 0, bytes.length)
+                .copyState()
+                .getTermHistory();
+
+        assertThat(LongStream.rangeClosed(2, 5).map(terms::getMinTimeMs))
+                .containsExactly(Long.MAX_VALUE, 30L, 30L, 50L);
+    }
+
     private long applySteps(String steps) {
         long effectCount = 0;
         for (String step : steps.split(" +", -1)) {

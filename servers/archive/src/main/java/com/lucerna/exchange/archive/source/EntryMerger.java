@@ -46,6 +46,9 @@ final class EntryMerger {
 
     private boolean isPrefixCommon;
 
+    /** Whether an archived entry that the operators have pruned is older than their term at its position. */
+    private boolean hasOutdatedEntry;
+
     /** Whether the stream began at entries that the archive cannot read. If the next one differs, the fork may be anywhere before it. */
     private boolean isStartUnreadable;
 
@@ -69,7 +72,7 @@ final class EntryMerger {
         if (conflictPosition != 0) {
             return Math.max(unavailablePosition + 1, conflictPosition - searchDistance);
         }
-        if (resumePosition != 0 && !history.isReplaced()) {
+        if (resumePosition != 0 && !isHistoryReplaced()) {
             return resumePosition;
         }
         return Math.max(1, Math.min(log.getLastPosition(), verifiedPosition));
@@ -82,7 +85,18 @@ final class EntryMerger {
 
     /** Returns whether the cluster may have replaced archived entries. */
     private boolean mayHaveFork() {
-        return conflictPosition != 0 || unconfirmedPosition >= 0 || history.isReplaced();
+        return conflictPosition != 0 || unconfirmedPosition >= 0 || isHistoryReplaced();
+    }
+
+    private boolean isHistoryReplaced() {
+        return hasOutdatedEntry || history.isReplaced();
+    }
+
+    /** Takes an operator's answer that it has pruned {@code position}, whose entry is no older than {@code minTimeMs}. */
+    void checkPrunedEntry(long position, long minTimeMs) {
+        if (position == log.getLastPosition() && position > 0) {
+            hasOutdatedEntry |= log.getLastTimeMs() < minTimeMs;
+        }
     }
 
     void startStream() {
@@ -137,6 +151,7 @@ final class EntryMerger {
     private void markHistoryFollowed() {
         snapshotRemover.accept(log.getLastPosition() + 1);
         history.markFollowed();
+        hasOutdatedEntry = false;
     }
 
     private void abandonEntries(long position) throws IOException {
@@ -189,7 +204,7 @@ final class EntryMerger {
             }
             abandonEntries(position);
         }
-        if (history.isReplaced()) {
+        if (isHistoryReplaced()) {
             markHistoryFollowed();
         }
         if (position > log.getLastPosition() + 1) {
@@ -221,7 +236,7 @@ final class EntryMerger {
             unavailablePosition = position;
             searchDistance = 1;
             checkSearchEnd();
-        } else if (conflictPosition != 0 || history.isReplaced()) {
+        } else if (conflictPosition != 0 || isHistoryReplaced()) {
             unconfirmedPosition = conflictPosition != 0 ? conflictPosition - 1 : log.getLastPosition();
 
         } else if (checkpointPosition >= position) {

@@ -345,6 +345,7 @@ public final class LogCopier implements Agent {
             stopStream();
         } else if (decoder.isPruned() == Flag.YES) {
             sender.prunedPosition = nextPosition;
+            merger.checkPrunedEntry(nextPosition, decoder.minTimeMs());
             stopStream();
         } else if (grantedBytes - receivedBytes < WINDOW_BYTES * 3L / 4) {
             grantedBytes = receivedBytes + WINDOW_BYTES;

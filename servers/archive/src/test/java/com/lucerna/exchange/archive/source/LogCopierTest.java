@@ -82,6 +82,7 @@ class LogCopierTest {
     private long checkpointPosition;
     private int exportedEntryCount;
     private long owedPosition;
+    private long termStartTimeMs;
     private long removedSnapshotPosition;
     private @Nullable PeerExporter peerArchive;
 
@@ -282,6 +283,24 @@ class LogCopierTest {
             assertThat(TestEntries.readHistoryNumbers(new ArchivedLog(archive.log.getDirectory())))
                     .isEqualTo(listCurrentHistoryNumbers());
             assertThat(archive.log.findTruncatedPosition().orElseThrow()).isLessThanOrEqualTo(forkPosition);
+        }
+    }
+
+    /** No server holds an entry to compare, and the operators' last term starts at position 8. */
+    @ParameterizedTest(name = "isReplaced={0}")
+    @CsvSource({"true, 5", "false, 11"})
+    void dropsExactlyTheEntriesThatAreOlderThanTheirTerm(boolean isReplaced, long firstMissingPosition)
+            throws IOException {
+        forkPosition = isReplaced ? 8 : Long.MAX_VALUE;
+        forkDelayMs = 100;
+        termStartTimeMs = createCurrentEntry(8).getTimeMs();
+        try (var archive = new LaggingArchive(18)) {
+            confirmedPosition = 4;
+
+            assertThat(archive.runForMs(20_000))
+                    .isEqualTo(LongStream.rangeClosed(firstMissingPosition, 18)
+                            .boxed()
+                            .toList());
         }
     }
 
@@ -579,7 +598,10 @@ class LogCopierTest {
             var frame = new DataFrameBuilder<>(new ExportedEntriesEncoder());
             boolean isPruned = request.fromPosition() <= prunedPosition && port != completePort;
             prunedPosition = Math.max(prunedPosition, Math.min(prunedPosition + pruningStep, checkpointPosition));
-            frame.getEncoder().streamId(request.streamId()).isPruned(FrameWriter.toFlag(isPruned));
+            frame.getEncoder()
+                    .streamId(request.streamId())
+                    .isPruned(FrameWriter.toFlag(isPruned))
+                    .minTimeMs(termStartTimeMs);
             long sentBytes = 0;
             for (long position = request.fromPosition();
                     !isPruned && position <= lastPosition && sentBytes < request.byteLimit();

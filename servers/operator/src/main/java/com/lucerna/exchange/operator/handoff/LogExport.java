@@ -24,6 +24,7 @@ final class LogExport implements AutoCloseable {
 
     private final long streamId;
     private final RaftLog log;
+    private final Replica replica;
     private final ControlEntries controlEntries;
     private final OutputHasher hasher;
     private final ExecutionProgress progress;
@@ -45,6 +46,7 @@ final class LogExport implements AutoCloseable {
         this.streamId = streamId;
         this.nextPosition = fromPosition;
         this.log = log;
+        this.replica = replica;
         this.controlEntries = replica.getControlEntries();
         this.hasher = replica.getHasher();
         this.progress = replica.getProgress();
@@ -86,7 +88,14 @@ final class LogExport implements AutoCloseable {
         isCaughtUp = nextIndex > progress.getVerifiedIndex();
         lastSendNs = nowNs;
         if (isPruned || !frame.isEmpty()) {
-            frame.getEncoder().isPruned(FrameWriter.toFlag(isPruned));
+            frame.getEncoder()
+                    .isPruned(FrameWriter.toFlag(isPruned))
+                    .minTimeMs(
+                            isPruned
+                                    ? replica.getSubmittedState()
+                                            .getTermHistory()
+                                            .getMinTimeMs(nextPosition)
+                                    : 0);
             frame.sendFrame(link);
         }
         return readCount;

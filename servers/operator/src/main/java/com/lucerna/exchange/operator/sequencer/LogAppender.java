@@ -113,6 +113,7 @@ public final class LogAppender {
     /** Fills in the header that starts at {@code offset} and appends the entry. Returns false if the log is full. */
     public boolean appendEntry(EntryKind kind, long timeMs, MutableDirectBuffer buffer, int offset, int length) {
         LogEntry.putHeader(buffer, offset, kind, generation, projectedState.getPosition() + 1, timeMs);
+        LogEntry.putTerm(buffer, offset, projectedTerm);
         return appendEncodedEntry(buffer, offset, length);
     }
 
