@@ -9,6 +9,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * may fill it and another execute it, with a handoff between them.
  */
 public final class BatchList {
+    /** The outputs after which {@link Engine#executeBatches} stops, because even an empty batch can emit megabytes. */
+    public static final int MAX_OUTPUT_BYTES = 8 << 20;
+
     private static final int INITIAL_BATCH_CAPACITY = 64;
 
     private final UnsafeBuffer inputs = new UnsafeBuffer(new byte[4 << 10]);

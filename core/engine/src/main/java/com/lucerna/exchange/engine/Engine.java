@@ -28,11 +28,14 @@ public interface Engine extends AutoCloseable {
     void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output);
 
     /**
-     * Has the effect of {@link #execute} for each batch in turn, and sets each one's {@link BatchList#getOutputEnd output end}. It
-     * prefetches across the batches, and uses several threads where that is faster. About 512 KiB of inputs are best.
+     * Has the effect of {@link #execute} for the first batches in turn, sets each one's {@link BatchList#getOutputEnd output end},
+     * and returns their count. It leaves batches out only once it has appended {@link BatchList#MAX_OUTPUT_BYTES}. It prefetches
+     * across the batches, and uses several threads where that is faster. About 512 KiB of inputs are best.
      */
-    default void executeBatches(BatchList batches, OutputBuffer output) {
-        for (int i = 0; i < batches.getBatchCount(); i++) {
+    default int executeBatches(BatchList batches, OutputBuffer output) {
+        int startLength = output.getLength();
+        int i = 0;
+        for (; i < batches.getBatchCount() && output.getLength() - startLength < BatchList.MAX_OUTPUT_BYTES; i++) {
             execute(
                     batches.getPosition(i),
                     batches.getTimeMs(i),
@@ -42,6 +45,7 @@ public interface Engine extends AutoCloseable {
                     output);
             batches.setOutputEnd(i, output.getLength());
         }
+        return i;
     }
 
     /** Lets {@link #executeBatches} use {@code threadCount} threads, the caller's included. It starts at 1, and affects no result. */

@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine;
 
 import com.lucerna.exchange.protocol.OutputRecord;
 import java.util.Arrays;
+import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -50,6 +51,11 @@ public final class OutputBuffer {
     public void appendRecords(long address, int byteCount) {
         int offset = extendArray(byteCount);
         UnsafeApi.copyMemory(null, address, array, ARRAY_BASE_OFFSET + offset, byteCount);
+    }
+
+    public void appendBytes(DirectBuffer source, int sourceOffset, int byteCount) {
+        int offset = extendArray(byteCount);
+        source.getBytes(sourceOffset, array, offset, byteCount);
     }
 
     /** Returns the previous length. */
