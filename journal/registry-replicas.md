@@ -69,7 +69,7 @@ After three pauses of the leader, a deposit took 1.2, 1.2 and 1.4 s, and the nex
 | A funding of 200,000 grants moved the leadership away and back three times, because operators that awaited a response counted as absent | Fixed |
 | A page of 10,000 deposits became one log entry of 260 kB, which stopped each leader with a lower `max_payload_bytes` | Fixed |
 | A new leader asked for every page of the leaves, not only the changed ones | Fixed |
-| With released operators, a rollback and `--accept-loss` turned a wallet of 100 and one repeated deposit of 60 into 160. The released registry restored that deposit | Open while the releases differ |
+| With released operators, a rollback and `--accept-loss` turned a wallet of 100 and one repeated deposit of 60 into 160. The released registry restored that deposit | Fixed: the registry issues deposit receipts to those operators again, and restores from them. Refusing the acceptance would have left no way out, and refusing repetitions alone would have left the wallet undebited |
 
 Of the changed tests, two were looser. `DepositRecoveryTest` had lost its cases for debts and request ranges, which `AcceptedLossTest` now has.
 The simulator's `Treasury` ignored every unavailability in a claim, and now ignores only lost leaves. The others are as strict, or tested removed code.

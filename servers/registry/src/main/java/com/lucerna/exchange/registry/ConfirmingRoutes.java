@@ -9,6 +9,7 @@ import com.lucerna.exchange.transport.CertificateSubjects;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLException;
@@ -60,6 +61,21 @@ final class ConfirmingRoutes implements Routes {
             case "POST losses" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
                 return registry.acceptLoss(RegistryRoutes.parseJson(body, CreditedDeposits.class));
+            }
+            case "GET depositreceipts" -> {
+                checkRole(source, PeerIdentity.Role.OPERATOR);
+                return registry.getDepositReceipts(RegistryRoutes.parsePage(uri).after());
+            }
+            case "POST depositreceipts" -> {
+                checkRole(source, PeerIdentity.Role.OPERATOR);
+                return Map.of(
+                        "lastDepositNumber",
+                        registry.returnDepositReceipt(RegistryRoutes.parseJson(body, DepositReceipt.class)));
+            }
+            // An operator of release b9a7f895 asks for the summaries of the receipts that it may delete, which are
+            // none.
+            case "GET wallettotals/{id}", "GET fundings/{id}" -> {
+                return new DepositReceipt.Page(0, List.of());
             }
             case "GET leader" -> {
                 return Map.of();
@@ -118,7 +134,14 @@ final class ConfirmingRoutes implements Routes {
     /** An unconfirmed registry issues no receipt, because that would confirm an old journal after the next start. */
     private JournalReceipt renewReceipt(Optional<PeerIdentity> operator, JournalReceipt earlier) {
         operator.ifPresent(confirmation::addReceiptRequest);
-        JournalReceipt current = registry.renewReceipt(earlier);
+        JournalReceipt current;
+        try {
+            current = registry.renewReceipt(earlier);
+        } catch (RegistryUnavailableException e) {
+            throw operator.isPresent() && e.hasLostEntries()
+                    ? new RegistryUnavailableException(e.getMessage() + "; " + DepositReceipts.RETURN_SIGNAL)
+                    : e;
+        }
         operator.ifPresent(identity -> confirmation.addReceipt(identity, earlier));
         if (!confirmation.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)) {
             return earlier;

@@ -141,6 +141,24 @@ final class Ledger {
         return deposit;
     }
 
+    /** Appends a lost deposit. The part that its wallet does not cover is minted, and becomes a debt of the wallet. */
+    void restoreDeposit(DepositReceipt.Entry entry) {
+        long mintedAmount = entry.amount();
+        if (entry.isFromWallet()) {
+            long debitedAmount =
+                    Math.min(entry.amount(), getWallet(entry.accountId()).balance());
+            adjustWallet(entry.accountId(), -debitedAmount, 0);
+            mintedAmount -= debitedAmount;
+            tables.putRow("wallet_debts", entry.accountId(), getWalletDebt(entry.accountId()) + mintedAmount);
+        }
+        putTotals(addWithinLimit("mintedTotal", getMintedTotal(), mintedAmount), getPaidTotal());
+        long lastNumber = getLastDepositNumber();
+        insertDeposit(
+                new Deposit(lastNumber + 1, entry.accountId(), entry.amount()),
+                getDepositedTotal(lastNumber),
+                entry.isFromWallet() ? entry.requestId() : null);
+    }
+
     /**
      * Fills the numbers of lost deposits with deposits to the insurance fund that have the same sum. The engine ignores those
      * that it has credited, and the vault covers them again. The first has all but one unit for each of the others.
@@ -212,7 +230,6 @@ final class Ledger {
         return depositedTotal;
     }
 
-    /** Only an earlier release creates debts, when it restores a deposit that the wallet does not cover. */
     private long getWalletDebt(int accountId) {
         return tables.queryLong("SELECT amount FROM wallet_debts WHERE account_id = ?", accountId);
     }

@@ -11,14 +11,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Gives up the entries that no replica and no operator has, without reusing their deposit numbers. */
-record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts) {
+record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, DepositReceipts depositReceipts) {
     List<String> acceptLoss(CreditedDeposits credited) {
         if (!tables.computeReadOnly(ledger::hasTotals)) {
             throw createRefusal("the journal lacks its first entries; restore it from a backup");
         }
         JournalReceipt lost = tables.computeReadOnly(receipts::findLostReceipt).orElse(JournalReceipt.NONE);
+        JournalReceipt original = tables.computeReadOnly(receipts::createReceipt);
+        checkLoss(credited, lost, original);
+        depositReceipts.restoreDeposits();
         JournalReceipt present = tables.computeReadOnly(receipts::createReceipt);
-        checkLoss(credited, lost, present);
         CreditedDeposits target = credited.depositCursor() > lost.lastDepositNumber()
                 ? credited
                 : new CreditedDeposits(lost.lastDepositNumber(), lost.depositedTotal());
@@ -37,6 +39,10 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts) 
             return true;
         });
         List<String> report = new ArrayList<>();
+        if (present.lastDepositNumber() > original.lastDepositNumber()) {
+            report.add("restored deposit_numbers=" + (original.lastDepositNumber() + 1) + ".."
+                    + present.lastDepositNumber() + ": their wallets are debited, and a repetition has no effect.");
+        }
         if (target.depositCursor() > present.lastDepositNumber()) {
             report.add("NOT restored deposit_numbers=" + (present.lastDepositNumber() + 1) + ".."
                     + target.depositCursor() + " total="
@@ -45,7 +51,7 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts) 
                     + ": those that the exchange has credited stay credited, and the others go to the insurance fund."
                     + " No wallet is debited for them, and a repetition executes again.");
         }
-        report.add("Wallets have returned to entry_count=" + present.entryCount()
+        report.add("Wallets have returned to entry_count=" + original.entryCount()
                 + ": repeat the later fundings of wallets and the later claims.");
         return report;
     }

@@ -52,6 +52,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     private final KeyTable keys;
     private final Receipts receipts;
+    private final DepositReceipts depositReceipts;
     private final Journal journal;
     private volatile boolean hasCaughtUp;
 
@@ -71,6 +72,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         accountIdLimit = new AccountIdLimit(tables, clusters, checkpoints);
         keys = new KeyTable(tables);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
+        depositReceipts = new DepositReceipts(tables, ledger, genesis.walletMasterSecret());
     }
 
     /** Creates a registry that loses its contents when it is closed, for tests. */
@@ -129,7 +131,20 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
      */
     public List<String> acceptLoss(CreditedDeposits credited) {
         checkCaughtUp();
-        return new LossAcceptance(tables, ledger, receipts).acceptLoss(credited);
+        return new LossAcceptance(tables, ledger, receipts, depositReceipts).acceptLoss(credited);
+    }
+
+    DepositReceipt.Page getDepositReceipts(long afterNumber) {
+        return computeReadOnly(() -> depositReceipts.createPage(afterNumber));
+    }
+
+    /** Returns the last deposit number, up to which no receipt is needed. */
+    long returnDepositReceipt(DepositReceipt receipt) {
+        checkCaughtUp();
+        return tables.computeReadOnly(() -> {
+            depositReceipts.addReceipt(receipt);
+            return ledger.getLastDepositNumber();
+        });
     }
 
     @Override

@@ -17,12 +17,19 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -178,6 +185,51 @@ final class ReleaseUpgradeTest {
         release.runCommand(directory, "cluster up");
         CURRENT.runCommand(directory, "cluster down");
         assertThat(directory.resolve("data/gateway-0/fill-history")).isNotEmptyFile();
+    }
+
+    @Test
+    void restoresLostDepositsFromTheReceiptsOfReleasedOperators() throws IOException {
+        assumeThat(version).as("only its operators keep deposit receipts").isEqualTo(Release.THIRD);
+        release.runCommand(directory, "cluster up");
+        var cluster = new LocalCluster(Deployment.load(directory), true);
+        runReleasedCommands("wallet --account 8 --fund 100");
+        cluster.killNode(Node.REGISTRY);
+        Path registryDirectory = cluster.getDeployment().getDataDirectory("registry");
+        Path backupDirectory = directory.resolve("registry-backup");
+        Build.runProcess(List.of("cp", "-a", registryDirectory.toString(), backupDirectory.toString()));
+        cluster.startNode(Node.REGISTRY);
+        cluster.waitUntilReady(List.of(Node.REGISTRY));
+        FundingRequest funding = FundingRequest.createSignedRequest(
+                cluster.getDeployment().exchange().exchangeId(),
+                1,
+                List.of(new Grant(8, 0, 7_000_000)),
+                DeploymentIdentities.loadSigningKey(cluster.getDeployment(), Deployment.ADMINISTRATOR_NAME));
+        String deposit = "deposit --account 8 --amount 60 --request-id 1";
+        try (HttpRegistry registry = HttpRegistry.createClient(cluster.getDeployment())) {
+            CURRENT.runCommand(directory, deposit);
+            registry.fundAccounts(funding);
+            RegistryStatus expectedStatus = registry.getStatus();
+
+            cluster.killNode(Node.REGISTRY);
+            Files.move(registryDirectory, directory.resolve("registry-lost"));
+            Files.move(backupDirectory, registryDirectory);
+            cluster.startNode(Node.REGISTRY);
+            Waits.waitUntil(
+                    "the registry reports the loss",
+                    TIMEOUT,
+                    () -> cluster.getStatusClient()
+                            .readStatus(Node.REGISTRY)
+                            .filter(status -> status.path("alarms").toString().contains("lacks confirmed entries"))
+                            .isPresent());
+            assertThat(CURRENT.runCommand(directory, "registry --accept-loss"))
+                    .contains("restored deposit_numbers=")
+                    .doesNotContain("NOT restored");
+
+            CURRENT.runCommand(directory, deposit);
+            registry.fundAccounts(funding);
+            assertThat(registry.getWallet(8).balance()).isEqualTo(40_000_000);
+            assertThat(registry.getStatus().depositedTotal()).isEqualTo(expectedStatus.depositedTotal());
+        }
     }
 
     @Test
