@@ -86,7 +86,7 @@ class Deployment:
         config = self.read_toml("lucerna.toml")
         self.exchange_id: str = config["exchange_id"]
         self.tls = self.create_tls_context()
-        replicas = self.read_toml("registry-replicas.toml")["replicas"]
+        replicas = self.read_toml("manifest.toml")["registry_replicas"]
         self.registry_ports: list[int] = [replica["port"] for replica in replicas]
         self.registries = [
             self._create_server(

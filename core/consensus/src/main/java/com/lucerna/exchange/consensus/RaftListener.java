@@ -14,9 +14,9 @@ public interface RaftListener {
      */
     default void onWitnessQuery(long term) {}
 
-    /** Returns whether the reports of {@code answeredIds} prove that they cover all that {@code witnessId} can release. */
-    default boolean isWitnessExcluded(int witnessId, Set<Integer> answeredIds) {
-        return false;
+    /** Returns the witnesses of which the reports of {@code answeredIds} do not prove that they cover all that they can release. */
+    default Set<Integer> listMissingWitnesses(Set<Integer> answeredIds) {
+        return Set.of();
     }
 
     /**

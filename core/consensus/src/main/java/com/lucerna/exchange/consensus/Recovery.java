@@ -245,9 +245,8 @@ final class Recovery {
                         .filter(peerId -> ((answeredMask | lostPeerMask) & (1 << peerId)) == 0)
                         .boxed()
                         .collect(Collectors.toUnmodifiableSet()),
-                state.config.witnessIds().stream()
-                        .filter(witnessId -> !witnessIds.contains(witnessId) && !lostWitnessIds.contains(witnessId))
-                        .filter(witnessId -> !state.listener.isWitnessExcluded(witnessId, witnessIds))
+                state.listener.listMissingWitnesses(witnessIds).stream()
+                        .filter(witnessId -> !lostWitnessIds.contains(witnessId))
                         .collect(Collectors.toUnmodifiableSet()));
         lastEvidenceCheckNs = state.getNowNs();
         if (!missingEvidence.isBlocking()) {

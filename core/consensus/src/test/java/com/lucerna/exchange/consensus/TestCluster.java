@@ -118,6 +118,11 @@ final class TestCluster {
             }
 
             @Override
+            public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds) {
+                return answeredIds.contains(0) ? Set.of() : Set.of(0);
+            }
+
+            @Override
             public void onWitnessQuery(long term) {
                 witnessQueries.put(nodeId, term);
             }

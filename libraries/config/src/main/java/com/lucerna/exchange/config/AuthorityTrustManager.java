@@ -43,26 +43,36 @@ public final class AuthorityTrustManager implements X509TrustManager {
         this.revocations = revocations;
     }
 
-    /** Returns the trust manager of a server or the administrator, which also enforces the {@link PinnedKeys}. */
+    /** Returns the trust manager of a server or the administrator, which also enforces the manifest and the {@link PinnedKeys}. */
     public static AuthorityTrustManager load(Deployment deployment) {
-        AuthorityTrustManager authority = load(deployment.getAuthorityCertificateFile());
-        return new AuthorityTrustManager(
-                authority.chainValidator, authority.revocations, PinnedKeys.fromDeployment(deployment));
+        return load(
+                deployment.getAuthorityCertificateFile(),
+                new ManifestReloader(deployment),
+                PinnedKeys.fromDeployment(deployment));
     }
 
     public static AuthorityTrustManager load(Path authorityFile) {
+        return load(authorityFile, null, null);
+    }
+
+    private static AuthorityTrustManager load(
+            Path authorityFile, @Nullable ManifestReloader manifestReloader, @Nullable PinnedKeys pinnedKeys) {
         try {
-            return parse(Files.readString(authorityFile), authorityFile);
+            return parse(Files.readString(authorityFile), authorityFile, manifestReloader, pinnedKeys);
         } catch (IOException | UserInputException e) {
             throw new UserInputException("cannot load the authority certificate " + authorityFile + ": " + e, e);
         }
     }
 
     public static AuthorityTrustManager parse(String authorityText) {
-        return parse(authorityText, null);
+        return parse(authorityText, null, null, null);
     }
 
-    private static AuthorityTrustManager parse(String authorityText, @Nullable Path authorityFile) {
+    private static AuthorityTrustManager parse(
+            String authorityText,
+            @Nullable Path authorityFile,
+            @Nullable ManifestReloader manifestReloader,
+            @Nullable PinnedKeys pinnedKeys) {
         try {
             var parser = CertificateFactory.getInstance("X.509");
             Certificate authority = parser.generateCertificate(openText(authorityText));
@@ -73,8 +83,8 @@ public final class AuthorityTrustManager implements X509TrustManager {
             validators.init(store);
             return new AuthorityTrustManager(
                     (X509TrustManager) validators.getTrustManagers()[0],
-                    new RevocationList(authority.getPublicKey(), authorityText, authorityFile),
-                    null);
+                    new RevocationList(authority.getPublicKey(), authorityText, authorityFile, manifestReloader),
+                    pinnedKeys);
         } catch (IOException | GeneralSecurityException e) {
             throw new UserInputException(
                     "invalid TLS certificate or revocation list of the authority: " + e.getMessage(), e);

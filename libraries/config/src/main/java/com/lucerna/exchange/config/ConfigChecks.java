@@ -2,6 +2,8 @@ package com.lucerna.exchange.config;
 
 /** Checks for the constructors of configuration records. */
 public final class ConfigChecks {
+    public static final String HOST_PATTERN = "[A-Za-z0-9_.:-]{1,253}";
+
     private static final int MAX_PORT = 65_535;
 
     private ConfigChecks() {}
@@ -23,7 +25,7 @@ public final class ConfigChecks {
     }
 
     static void checkHost(String host) {
-        checkPattern("host", host, "[A-Za-z0-9_.:-]{1,253}");
+        checkPattern("host", host, HOST_PATTERN);
     }
 
     static void checkPublicKey(String key, String value) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -37,8 +38,20 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
                     directory + " holds no " + EXCHANGE_FILE_NAME + "; run 'lucerna init' or pass --dir");
         }
         Path absoluteDirectory = directory.toAbsolutePath().normalize();
+        ExchangeConfig exchange = TomlFiles.read(getExchangeFile(absoluteDirectory), ExchangeConfig.class);
         return new Deployment(
-                absoluteDirectory, TomlFiles.read(absoluteDirectory.resolve(EXCHANGE_FILE_NAME), ExchangeConfig.class));
+                absoluteDirectory,
+                new Deployment(absoluteDirectory, exchange).loadManifest().applyAddresses(exchange));
+    }
+
+    /** Returns the manifest that the directory has now. {@link #exchange()} keeps the addresses from the time of {@link #load}. */
+    public DeploymentManifest loadManifest() {
+        return ManifestFile.readManifest(this);
+    }
+
+    /** Signs and saves the next version of the manifest, which needs the administrator's key. */
+    public DeploymentManifest updateManifest(Consumer<ManifestDraft> change) {
+        return ManifestFile.updateManifest(this, change);
     }
 
     public void saveExchange() {
@@ -51,7 +64,7 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
         if (cluster.generation() != generation) {
             throw new UserInputException(file + ": generation=" + cluster.generation() + " differs from the file name");
         }
-        return cluster;
+        return loadManifest().applyAddresses(cluster);
     }
 
     public void saveCluster(ClusterConfig cluster) {
@@ -64,16 +77,23 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
     }
 
     public ArchiveConfig loadArchive(int archiveId) {
-        return TomlFiles.read(getArchiveFile(archiveId), ArchiveConfig.class);
+        return loadManifest().archives().stream()
+                .filter(archive -> archive.id() == archiveId)
+                .findFirst()
+                .orElseThrow(
+                        () -> new UserInputException("archive id=" + archiveId + " is none of ids=" + listArchiveIds()))
+                .toConfig();
     }
 
-    public void saveArchive(int archiveId, ArchiveConfig archive) {
-        TomlFiles.write(getArchiveFile(archiveId), archive);
-    }
-
-    /** Returns the ids that have an archive file, in ascending order. */
+    /** Returns the ids of the archives, in ascending order. */
     public List<Integer> listArchiveIds() {
-        return listFileNumbers(ARCHIVE_FILE_NAME);
+        return loadManifest().archives().stream()
+                .map(DeploymentManifest.Archive::id)
+                .toList();
+    }
+
+    List<Integer> listArchiveFileIds() {
+        return Files.exists(directory) ? listFileNumbers(ARCHIVE_FILE_NAME) : List.of();
     }
 
     private List<Integer> listFileNumbers(Pattern fileName) {
@@ -127,7 +147,7 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
         return "archive-" + archiveId;
     }
 
-    public Path getArchiveFile(int archiveId) {
+    Path getArchiveFile(int archiveId) {
         return directory.resolve(getArchiveName(archiveId) + ".toml");
     }
 

@@ -13,7 +13,7 @@ import java.net.URISyntaxException;
 import java.util.List;
 
 /**
- * The contents of {@code lucerna.toml}: what outlasts every cluster generation.
+ * The contents of {@code lucerna.toml}: what outlasts every cluster generation. The addresses are copies from the {@link DeploymentManifest}.
  *
  * @param adminPublicKey the administrator's raw Ed25519 key in hexadecimal
  * @param epochLengthMs the epoch length at genesis; an administration command changes it later
@@ -25,17 +25,15 @@ public record ExchangeConfig(
         long epochLengthMs,
         RegistryConfig registry,
         List<GatewayConfig> gateways) {
+    public static final int MAX_GATEWAY_COUNT = 256;
+
     public ExchangeConfig {
         checkFormatVersion(formatVersion);
         checkPattern("exchange_id", exchangeId, "[A-Za-z0-9_.-]{1,64}");
         checkPublicKey("admin_public_key", adminPublicKey);
         checkRange("epoch_length_ms", epochLengthMs, 100, 86_400_000);
-        checkRange("number of gateways", gateways.size(), 1, 256);
+        checkRange("number of gateways", gateways.size(), 1, MAX_GATEWAY_COUNT);
         gateways = List.copyOf(gateways);
-    }
-
-    public ExchangeConfig withRegistry(RegistryConfig config) {
-        return new ExchangeConfig(formatVersion, exchangeId, adminPublicKey, epochLengthMs, config, gateways);
     }
 
     public GatewayConfig getGateway(int gatewayIndex) {

@@ -6,7 +6,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The secrets that API keys derive from. During a rotation there are two, and a gateway accepts the keys of both. The
@@ -60,8 +59,8 @@ public final class MasterSecrets {
     /** Returns the administrator, then the gateways that do not get their secrets in a bundle. */
     private static List<String> listHolders(Deployment deployment) {
         List<String> nodeNames = new ArrayList<>(List.of(Deployment.ADMINISTRATOR_NAME));
-        IntStream.range(0, deployment.exchange().gateways().size())
-                .mapToObj(Deployment::getGatewayName)
+        deployment.loadManifest().listGatewayIds().stream()
+                .map(Deployment::getGatewayName)
                 .filter(nodeName -> !Files.exists(deployment.getKeys(nodeName).getPublicKeysFile()))
                 .forEach(nodeNames::add);
         return nodeNames;

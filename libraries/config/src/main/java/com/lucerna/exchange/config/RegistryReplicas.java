@@ -1,12 +1,12 @@
 package com.lucerna.exchange.config;
 
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** The contents of {@code registry-replicas.toml}. Without that file, the registry has one replica. */
-public record RegistryReplicas(int formatVersion, List<Replica> replicas) {
+/** The servers of the registry, which the {@link DeploymentManifest} lists. */
+public final class RegistryReplicas {
     public static final int REPLICATED_COUNT = 3;
 
     /** One server. {@code port} serves HTTPS, and {@code peerPort} the Raft links of the other replicas. */
@@ -23,27 +23,23 @@ public record RegistryReplicas(int formatVersion, List<Replica> replicas) {
         }
     }
 
-    public RegistryReplicas {
-        ConfigChecks.checkFormatVersion(formatVersion);
-        ConfigChecks.checkRange("number of replicas", replicas.size(), REPLICATED_COUNT, REPLICATED_COUNT);
-        replicas = List.copyOf(replicas);
-    }
-
-    public static Path getFile(Deployment deployment) {
-        return deployment.directory().resolve("registry-replicas.toml");
-    }
+    private RegistryReplicas() {}
 
     public static String getNodeName(int replicaId) {
         return replicaId == 0 ? Deployment.REGISTRY_NAME : Deployment.REGISTRY_NAME + "-" + replicaId;
     }
 
-    /** Returns the replicas by id. A single one has the address in {@code lucerna.toml}, and no peer port of its own. */
+    /** Returns the replicas by id. A single one has no peer port of its own. */
     public static List<Replica> listReplicas(Deployment deployment) {
-        ExchangeConfig.RegistryConfig first = deployment.exchange().registry();
-        Path file = getFile(deployment);
-        if (Files.notExists(file)) {
-            return List.of(new Replica(first.host(), first.port(), first.statusPort(), first.port()));
-        }
-        return TomlFiles.read(file, RegistryReplicas.class).replicas();
+        return deployment.loadManifest().registryReplicas();
+    }
+
+    /** Returns, by id, a supplier of each replica's present URL. It reads the manifest file. */
+    public static List<Supplier<URI>> followUris(Deployment deployment) {
+        var reloader = new ManifestReloader(deployment);
+        return IntStream.range(0, reloader.getManifest().registryReplicas().size())
+                .<Supplier<URI>>mapToObj(id -> () ->
+                        reloader.reloadManifest().registryReplicas().get(id).createUri())
+                .toList();
     }
 }

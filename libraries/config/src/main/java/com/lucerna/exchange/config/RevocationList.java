@@ -15,6 +15,7 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -23,7 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The certificates that an authority has revoked. It follows the authority's file, and only grows, so a missing, damaged or
+ * The certificates that an authority has revoked. It follows the authority's file and, on a server, the manifest. It only grows, so a missing, damaged or
  * older file makes no certificate valid again. Thread-safe.
  */
 public final class RevocationList {
@@ -38,14 +39,34 @@ public final class RevocationList {
     private final @Nullable Path authorityFile;
     private final Set<BigInteger> serialNumbers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isRefreshing = new AtomicBoolean();
+    private final @Nullable ManifestReloader manifestReloader;
     private volatile String lastText;
+    private volatile @Nullable DeploymentManifest appliedManifest;
 
-    RevocationList(PublicKey authorityKey, String authorityText, @Nullable Path authorityFile)
+    RevocationList(
+            PublicKey authorityKey,
+            String authorityText,
+            @Nullable Path authorityFile,
+            @Nullable ManifestReloader manifestReloader)
             throws GeneralSecurityException {
+        this.manifestReloader = manifestReloader;
         this.authorityKey = authorityKey;
         this.authorityFile = authorityFile;
         addEntries(authorityText);
         lastText = authorityText;
+        if (manifestReloader != null) {
+            addEntries(manifestReloader.getManifest());
+        }
+    }
+
+    private void addEntries(DeploymentManifest manifest) {
+        manifest.revokedCertificates().forEach(serialNumber -> serialNumbers.add(new BigInteger(serialNumber, 16)));
+        appliedManifest = manifest;
+    }
+
+    /** Returns a server's latest manifest, all of whose revocations this list has. It does not block. */
+    public Optional<DeploymentManifest> findManifest() {
+        return Optional.ofNullable(appliedManifest);
     }
 
     private void addEntries(String authorityText) throws GeneralSecurityException {
@@ -61,8 +82,13 @@ public final class RevocationList {
         entries.forEach(entry -> serialNumbers.add(entry.getSerialNumber()));
     }
 
-    /** Adds the entries that the authority's file has now. */
+    /** Adds the entries that the files have now. */
     public void refreshEntries() {
+        if (manifestReloader != null) {
+            synchronized (manifestReloader) {
+                addEntries(manifestReloader.reloadManifest());
+            }
+        }
         if (authorityFile == null) {
             return;
         }

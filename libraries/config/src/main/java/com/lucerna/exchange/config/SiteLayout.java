@@ -1,7 +1,5 @@
 package com.lucerna.exchange.config;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -9,11 +7,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The contents of the optional {@code sites.toml}: the site of each host. A site is a group of hosts that can fail together.
+ * The site of each host. A site is a group of hosts that can fail together.
  * A layout with several sites promises that the exchange survives the loss of any one.
  */
-public record SiteLayout(int formatVersion, List<HostSite> hosts) {
-    public static final SiteLayout NONE = new SiteLayout(Deployment.FORMAT_VERSION, List.of());
+public record SiteLayout(List<HostSite> hosts) {
+    public static final SiteLayout NONE = new SiteLayout(List.of());
 
     /** One host and its site. */
     public record HostSite(String host, String site) {
@@ -24,7 +22,7 @@ public record SiteLayout(int formatVersion, List<HostSite> hosts) {
     }
 
     public SiteLayout {
-        ConfigChecks.checkFormatVersion(formatVersion);
+
         hosts = List.copyOf(hosts);
         Set<String> seenHosts = new HashSet<>();
         for (HostSite entry : hosts) {
@@ -34,32 +32,23 @@ public record SiteLayout(int formatVersion, List<HostSite> hosts) {
         }
     }
 
-    public static SiteLayout loadLayout(Deployment deployment) {
-        return Files.exists(getFile(deployment)) ? TomlFiles.read(getFile(deployment), SiteLayout.class) : NONE;
-    }
-
-    /** Writes no file for an empty layout. */
-    public void saveLayout(Deployment deployment) {
-        if (!hosts.isEmpty()) {
-            TomlFiles.write(getFile(deployment), this);
-        }
-    }
-
-    private static Path getFile(Deployment deployment) {
-        return deployment.directory().resolve("sites.toml");
-    }
-
     /** Returns the layout in which {@code entries} replace those of the same hosts. */
     public SiteLayout assignHosts(List<HostSite> entries) {
         List<String> assignedHosts = entries.stream().map(HostSite::host).toList();
-        return new SiteLayout(
-                formatVersion,
-                Stream.concat(hosts.stream().filter(entry -> !assignedHosts.contains(entry.host())), entries.stream())
-                        .toList());
+        return new SiteLayout(Stream.concat(
+                        hosts.stream().filter(entry -> !assignedHosts.contains(entry.host())), entries.stream())
+                .toList());
     }
 
     public List<String> listSites() {
         return hosts.stream().map(HostSite::site).distinct().sorted().toList();
+    }
+
+    /** Throws unless {@code site} is empty or one of the sites. */
+    public void checkPreferredSite(String site) {
+        if (!site.isEmpty() && !listSites().contains(site)) {
+            throw new IllegalArgumentException("preferred_site=" + site + " is none of sites=" + listSites());
+        }
     }
 
     public Optional<String> findSite(String host) {
@@ -93,7 +82,7 @@ public record SiteLayout(int formatVersion, List<HostSite> hosts) {
                 .map(host -> findSite(host)
                         .orElseThrow(() -> new UserInputException("host=" + host + " of the " + role
                                 + " has no site; pass --site NAME=" + host
-                                + " to 'lucerna init', or later to 'lucerna cluster set-sites'")))
+                                + " to this command or to 'lucerna cluster set-sites'")))
                 .toList();
         List<String> sites = listSites();
         for (String site : sites) {

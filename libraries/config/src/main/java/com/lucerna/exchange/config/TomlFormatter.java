@@ -13,7 +13,7 @@ final class TomlFormatter {
             JsonNode value = property.getValue();
             if (value.isObject()) {
                 appendScalars(text.append("\n[").append(property.getKey()).append("]\n"), value);
-            } else if (value.isArray()) {
+            } else if (isArrayOfTables(value)) {
                 for (JsonNode table : value) {
                     appendScalars(text.append("\n[[").append(property.getKey()).append("]]\n"), table);
                 }
@@ -25,12 +25,16 @@ final class TomlFormatter {
     /** A JSON string, number or boolean is also a TOML value. */
     private static void appendScalars(StringBuilder text, JsonNode table) {
         for (var property : table.properties()) {
-            if (property.getValue().isValueNode()) {
+            if (!property.getValue().isObject() && !isArrayOfTables(property.getValue())) {
                 text.append(property.getKey())
                         .append(" = ")
                         .append(property.getValue())
                         .append('\n');
             }
         }
+    }
+
+    private static boolean isArrayOfTables(JsonNode value) {
+        return value.isArray() && value.path(0).isObject();
     }
 }

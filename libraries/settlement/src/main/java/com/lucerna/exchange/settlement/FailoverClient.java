@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -33,7 +34,7 @@ final class FailoverClient implements AutoCloseable {
     private volatile JsonHttpClient leader;
     private volatile long lastProbeNs = System.nanoTime();
 
-    FailoverClient(List<URI> baseUris, SSLContext sslContext) {
+    FailoverClient(List<Supplier<URI>> baseUris, SSLContext sslContext) {
         replicas = baseUris.stream()
                 .map(uri -> new JsonHttpClient(uri, sslContext))
                 .toList();

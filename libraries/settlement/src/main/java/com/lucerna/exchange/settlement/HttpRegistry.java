@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 
 /** The client of the registry's HTTP API. It repeats a request only at another leader. */
@@ -27,18 +28,21 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     /** Creates a client that finds the leader among the replicas at {@code baseUris}. */
     public HttpRegistry(List<URI> baseUris, SSLContext sslContext) {
-        client = new FailoverClient(baseUris, sslContext);
+        this(new FailoverClient(
+                baseUris.stream().<Supplier<URI>>map(uri -> () -> uri).toList(), sslContext));
     }
 
-    private static List<URI> listUris(Deployment deployment) {
-        return RegistryReplicas.listReplicas(deployment).stream()
-                .map(RegistryReplicas.Replica::createUri)
-                .toList();
+    private HttpRegistry(Deployment deployment, SSLContext sslContext) {
+        this(new FailoverClient(RegistryReplicas.followUris(deployment), sslContext));
+    }
+
+    private HttpRegistry(FailoverClient client) {
+        this.client = client;
     }
 
     /** Creates a client that presents the certificate of a server or the administrator, as large requests require. */
     public static HttpRegistry createClient(Deployment deployment, String nodeName) {
-        return new HttpRegistry(listUris(deployment), RegistryTls.createClientContext(deployment, nodeName));
+        return new HttpRegistry(deployment, RegistryTls.createClientContext(deployment, nodeName));
     }
 
     /** Creates an operator's client, which states its history id with each receipt. An earlier registry ignores that. */
@@ -51,7 +55,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     /** Creates an anonymous client. Like the other, it requires the key that {@code deployment} pins for the registry. */
     public static HttpRegistry createClient(Deployment deployment) {
-        return new HttpRegistry(listUris(deployment), RegistryTls.createClientContext(deployment));
+        return new HttpRegistry(deployment, RegistryTls.createClientContext(deployment));
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
@@ -26,7 +27,9 @@ public final class JsonHttpClient implements AutoCloseable {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
-    private final URI baseUri;
+    private static final PortMapper PORT_MAPPER = PortMapper.loadProvider();
+
+    private final Supplier<URI> baseUriSupplier;
     private final SSLContext sslContext;
     private volatile HttpClient client;
     private boolean isClosed;
@@ -36,11 +39,21 @@ public final class JsonHttpClient implements AutoCloseable {
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public JsonHttpClient(URI baseUri, SSLContext sslContext) {
-        int port = PortMapper.loadProvider().mapPort(baseUri.getPort());
-        this.baseUri =
-                baseUri.resolve(port == baseUri.getPort() ? "/v1/" : "//" + baseUri.getHost() + ":" + port + "/v1/");
+        this(() -> baseUri, sslContext);
+    }
+
+    /** Creates a client for a replica that can move to another host. */
+    public JsonHttpClient(Supplier<URI> baseUriSupplier, SSLContext sslContext) {
+        this.baseUriSupplier = baseUriSupplier;
         this.sslContext = sslContext;
         client = createClient(sslContext);
+    }
+
+    private URI resolvePath(String path) {
+        URI baseUri = baseUriSupplier.get();
+        int port = PORT_MAPPER.mapPort(baseUri.getPort());
+        return baseUri.resolve(port == baseUri.getPort() ? "/v1/" : "//" + baseUri.getHost() + ":" + port + "/v1/")
+                .resolve(path);
     }
 
     private static HttpClient createClient(SSLContext sslContext) {
@@ -98,14 +111,11 @@ public final class JsonHttpClient implements AutoCloseable {
 
     public <T> T getResource(String path, Class<T> responseType) {
         return sendRequest(
-                HttpRequest.newBuilder(baseUri.resolve(path))
-                        .timeout(READ_TIMEOUT)
-                        .build(),
-                responseType);
+                HttpRequest.newBuilder(resolvePath(path)).timeout(READ_TIMEOUT).build(), responseType);
     }
 
     public <T> T postResource(String path, Object body, Class<T> responseType) {
-        HttpRequest request = HttpRequest.newBuilder(baseUri.resolve(path))
+        HttpRequest request = HttpRequest.newBuilder(resolvePath(path))
                 .timeout(WRITE_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(RegistryJson.MAPPER.writeValueAsBytes(body)))

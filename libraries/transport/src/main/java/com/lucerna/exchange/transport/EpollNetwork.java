@@ -107,8 +107,12 @@ public final class EpollNetwork implements Network {
     }
 
     @Override
-    public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
+    public Link connect(InetSocketAddress knownAddress, LinkKind kind, LinkListener listener) {
         checkOpen();
+        InetSocketAddress address = credentials.forwardAddress(knownAddress);
+        if (kind == LinkKind.INTERNAL) {
+            startRevocationChecks();
+        }
         var link = new TlsLink(this, kind, listener, /* isServer= */ false);
         CompletableFuture<InetAddress> host = address.isUnresolved()
                 ? RESOLVER.resolveHost(address.getHostString())
@@ -130,6 +134,7 @@ public final class EpollNetwork implements Network {
         isPolling = true;
 
         try {
+            closeRevokedLinks();
             int eventCount = runDeferredFlushes() + runTasks() + runTimers();
             for (int remaining = scheduled.size(); remaining > 0 && !isClosed; remaining--) {
                 scheduled.removeFirst().runScheduled();
@@ -183,17 +188,21 @@ public final class EpollNetwork implements Network {
         timers.add(new Timer(System.nanoTime() + delayNs, action));
     }
 
-    /** From now on, closes each open link whose peer's certificate is revoked. */
+    /** From now on, follows the files with the revocations and the addresses. */
     void startRevocationChecks() {
         if (!isCheckingRevocations) {
             isCheckingRevocations = true;
-            checkRevocations();
+            refreshRevocations();
         }
     }
 
-    private void checkRevocations() {
-        RevocationList revocations = credentials.getRevocations();
-        int revocationCount = revocations.getEntryCount();
+    private void refreshRevocations() {
+        credentials.getRevocations().startRefresh();
+        addTimer(TimeUnit.MILLISECONDS.toNanos(RevocationList.CHECK_PERIOD_MS), this::refreshRevocations);
+    }
+
+    private void closeRevokedLinks() {
+        int revocationCount = credentials.getRevocations().getEntryCount();
         if (revocationCount != checkedRevocationCount) {
             checkedRevocationCount = revocationCount;
             for (Selectable selectable : selectables) {
@@ -202,8 +211,6 @@ public final class EpollNetwork implements Network {
                 }
             }
         }
-        revocations.startRefresh();
-        addTimer(TimeUnit.MILLISECONDS.toNanos(RevocationList.CHECK_PERIOD_MS), this::checkRevocations);
     }
 
     void enqueue(Selectable selectable) {

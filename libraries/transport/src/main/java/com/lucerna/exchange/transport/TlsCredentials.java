@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.config.UserInputException;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -18,6 +19,7 @@ import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -86,6 +88,22 @@ public final class TlsCredentials {
         if (historyBinding != null) {
             historyBinding.checkPeer(peer, engine.getApplicationProtocol());
         }
+    }
+
+    /** Reads a server's manifest file, and returns the latest manifest. No network delivers a further frame of a peer that it revokes. */
+    public DeploymentManifest reloadManifest() {
+        getRevocations().refreshEntries();
+        return getRevocations().findManifest().orElseThrow();
+    }
+
+    /** Returns {@code address}, or the present address of the server that has moved from there. */
+    InetSocketAddress forwardAddress(InetSocketAddress address) {
+        return getRevocations()
+                .findManifest()
+                .map(manifest -> manifest.forwardHost(address.getHostString(), address.getPort()))
+                .filter(host -> !host.equals(address.getHostString()))
+                .map(host -> InetSocketAddress.createUnresolved(host, address.getPort()))
+                .orElse(address);
     }
 
     RevocationList getRevocations() {

@@ -10,6 +10,7 @@ import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.feed.FeedAgent;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.sequencer.OrderNetworks;
+import com.lucerna.exchange.operator.settings.GatewaySet;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.SnapshotAgent;
@@ -154,6 +155,21 @@ public final class OperatorNode {
     /** Acts as the administrator's {@code AbortRequest} does. Only the consensus agent's thread may call it. */
     public void requestAbort(long announcementId) {
         consensus.coordinator.requestAbort(announcementId);
+    }
+
+    /** Changes the gateways in the consensus agent's next duty cycle. Any thread may call it. */
+    public void offerGateways(GatewaySet gateways) {
+        consensus.orderPort.offerGateways(gateways);
+    }
+
+    /** Any thread may call it. */
+    public long getManifestVersion() {
+        return consensus.orderPort.getAppliedGateways().manifestVersion();
+    }
+
+    /** Returns whether this operator leads, and no recovery needs that gateway. Any thread may call it. */
+    public boolean isGatewayRemovable(int gatewayIndex) {
+        return consensus.orderPort.getWitnessSet().getRemovableGateways().contains(gatewayIndex);
     }
 
     public ArchivePin getArchivePin() {

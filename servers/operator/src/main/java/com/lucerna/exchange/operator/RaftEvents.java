@@ -4,7 +4,6 @@ import com.lucerna.exchange.consensus.RaftListener;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.protocol.Limits;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,10 +51,8 @@ final class RaftEvents implements RaftListener {
     }
 
     @Override
-    public boolean isWitnessExcluded(int witnessId, Set<Integer> answeredIds) {
-        return parts.orderPort
-                .getWitnessSet()
-                .isExclusionProven(witnessId / Limits.MAX_SHARDS_PER_GATEWAY, answeredIds);
+    public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds) {
+        return parts.orderPort.getWitnessSet().listMissingShards(answeredIds);
     }
 
     @Override

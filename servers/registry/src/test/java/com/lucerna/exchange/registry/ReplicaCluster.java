@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.RegistryReplicas;
-import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.PeerIdentity;
@@ -61,7 +61,13 @@ final class ReplicaCluster implements AutoCloseable {
                         new ExchangeConfig.RegistryConfig(host, 7400, 7401, true),
                         List.of(new ExchangeConfig.GatewayConfig(host, 1, 2, 3, 1))));
         authority.root().save(deployment.getAuthorityCertificateFile(), deployment.getAuthorityKeyFile());
-        TomlFiles.write(RegistryReplicas.getFile(deployment), new RegistryReplicas(1, configs));
+        SecretFiles.writeSecret(
+                deployment.getSigningKeyFile(Deployment.ADMINISTRATOR_NAME),
+                RegistryFixture.ADMINISTRATOR_KEY.getSeed());
+        deployment.updateManifest(draft -> {
+            draft.registryReplicas.clear();
+            draft.registryReplicas.addAll(configs);
+        });
         for (int id = 0; id < configs.size(); id++) {
             issueCertificate(
                     RegistryReplicas.getNodeName(id),

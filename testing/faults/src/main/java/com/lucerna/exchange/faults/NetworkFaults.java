@@ -47,7 +47,7 @@ public final class NetworkFaults implements AutoCloseable {
 
     /** Returns the servers in the site of {@code node}; in a deployment without sites, all. */
     public static List<Node> listSiteNodes(LocalCluster cluster, Node node) {
-        SiteLayout layout = SiteLayout.loadLayout(cluster.getDeployment());
+        SiteLayout layout = cluster.getDeployment().loadManifest().getSiteLayout();
         Function<Node, Optional<String>> findSite = server ->
                 layout.findSite(server.getStatusAddress(cluster.getDeployment()).getHostString());
         return cluster.listNodes().stream()
@@ -61,7 +61,7 @@ public final class NetworkFaults implements AutoCloseable {
     }
 
     private List<Node> listTargets(Node source) {
-        if (!SiteLayout.loadLayout(deployment).hosts().isEmpty()) {
+        if (!deployment.loadManifest().getSiteLayout().hosts().isEmpty()) {
             List<Node> siteNodes = listSiteNodes(cluster, source);
             return cluster.listNodes().stream()
                     .filter(node -> !siteNodes.contains(node))

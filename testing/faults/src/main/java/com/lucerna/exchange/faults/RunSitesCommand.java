@@ -1,7 +1,6 @@
 package com.lucerna.exchange.faults;
 
 import com.lucerna.exchange.config.DeploymentOption;
-import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -31,7 +30,8 @@ public final class RunSitesCommand implements Subcommand, Runnable {
     @Override
     public void run() {
         var cluster = new LocalCluster(deploymentOption.loadDeployment(), /* isDetached= */ false);
-        List<String> sites = SiteLayout.loadLayout(cluster.getDeployment()).listSites();
+        List<String> sites =
+                cluster.getDeployment().loadManifest().getSiteLayout().listSites();
         if (sites.size() <= 1) {
             throw new UserInputException(
                     "the deployment has siteCount=" + sites.size() + "; pass several --site to 'lucerna init'");

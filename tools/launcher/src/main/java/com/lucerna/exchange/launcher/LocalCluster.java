@@ -197,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
         waitUntilReady(List.of(node));
     }
 
-    private List<Node> listReadyNodes(List<Node> nodes, Duration timeout) {
+    public List<Node> listReadyNodes(List<Node> nodes, Duration timeout) {
         return statusClient.readStatuses(nodes, timeout).entrySet().stream()
                 .filter(entry -> entry.getValue().path("ready").asBoolean(true)
                         && !entry.getValue().path("role").asString("").equals("RECOVERING"))

@@ -56,8 +56,8 @@ public record Node(Kind kind, int generation, int id) {
     }
 
     public static List<Node> listGateways(Deployment deployment) {
-        return IntStream.range(0, deployment.exchange().gateways().size())
-                .mapToObj(Node::ofGateway)
+        return deployment.loadManifest().listGatewayIds().stream()
+                .map(Node::ofGateway)
                 .toList();
     }
 
@@ -116,16 +116,18 @@ public record Node(Kind kind, int generation, int id) {
     }
 
     public InetSocketAddress getStatusAddress(Deployment deployment) {
-        ExchangeConfig exchange = deployment.exchange();
+
         return switch (kind) {
             case REGISTRY -> {
                 RegistryReplicas.Replica replica =
                         RegistryReplicas.listReplicas(deployment).get(id);
                 yield InetSocketAddress.createUnresolved(replica.host(), replica.statusPort());
             }
-            case GATEWAY ->
-                InetSocketAddress.createUnresolved(
-                        exchange.getGateway(id).host(), exchange.getGateway(id).statusPort());
+            case GATEWAY -> {
+                ExchangeConfig.GatewayConfig gateway =
+                        deployment.loadManifest().gateways().get(id);
+                yield InetSocketAddress.createUnresolved(gateway.host(), gateway.statusPort());
+            }
             case ARCHIVE -> {
                 ArchiveConfig archive = deployment.loadArchive(id);
                 yield InetSocketAddress.createUnresolved(archive.host(), archive.statusPort());

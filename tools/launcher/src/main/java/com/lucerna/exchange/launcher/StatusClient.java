@@ -77,7 +77,11 @@ public final class StatusClient {
 
     /** Returns a server's metrics in the Prometheus text format, or nothing if it does not answer. */
     public CompletableFuture<Optional<String>> requestMetrics(Node node) {
-        return requestDocument(node, "/metrics", POLL_TIMEOUT, text -> text);
+        return requestMetrics(node, POLL_TIMEOUT);
+    }
+
+    public CompletableFuture<Optional<String>> requestMetrics(Node node, Duration timeout) {
+        return requestDocument(node, "/metrics", timeout, text -> text);
     }
 
     private CompletableFuture<Optional<JsonNode>> requestStatus(Node node, Duration timeout) {

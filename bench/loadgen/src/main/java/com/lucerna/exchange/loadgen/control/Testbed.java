@@ -1,7 +1,6 @@
 package com.lucerna.exchange.loadgen.control;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.faults.DiskThrottle;
 import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -71,7 +70,12 @@ public record Testbed(
     }
 
     private boolean hasSites() {
-        return SiteLayout.loadLayout(cluster.getDeployment()).listSites().size() > 1;
+        return cluster.getDeployment()
+                        .loadManifest()
+                        .getSiteLayout()
+                        .listSites()
+                        .size()
+                > 1;
     }
 
     /** Returns why an event cannot be carried out, if so. */

@@ -89,7 +89,7 @@ public final class LocalServers implements AutoCloseable {
                 siteHosts.subList(1, siteHosts.size()),
                 List.of(),
                 Provisioner.createProvisioner(null));
-        layout.saveLayout(deployment);
+        deployment.updateManifest(draft -> draft.sites = layout);
         return new LocalCluster(deployment, /* isDetached= */ false);
     }
 

@@ -5,6 +5,7 @@ import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.provision.NodeFiles;
 import com.lucerna.exchange.transport.PemCertificate;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.nio.file.Files;
@@ -32,11 +33,9 @@ final class ReplaceCertificateCommand implements Runnable {
                             + " does not exist; for a server that holds its own keys, use 'lucerna host keygen' and 'lucerna bundle'");
         }
         String certificate = PemCertificate.readText(deployment.getCertificateFile(nodeName));
-        CertificateAuthority authority = CertificateAuthority.load(deployment).revokeCertificate(certificate);
-        PemCertificate replacement = authority.reissueCertificate(certificate);
+        PemCertificate replacement = CertificateAuthority.load(deployment).reissueCertificate(certificate);
         // The revocation comes first, because only the old certificate file has its serial number.
-        SecretFiles.replacePublicFile(
-                deployment.getAuthorityCertificateFile(), authority.root().certificate());
+        NodeFiles.revokeCertificate(deployment, nodeName);
         SecretFiles.replacePrivateFile(deployment.getTlsKeyFile(nodeName), replacement.privateKey());
         SecretFiles.replacePublicFile(deployment.getCertificateFile(nodeName), replacement.certificate());
         PinnedKeys.fromDeployment(deployment).updatePin(PemCertificate.parseCertificate(replacement.certificate()));

@@ -23,8 +23,9 @@ import javax.security.auth.x500.X500Principal;
 public final class CertificateCheck {
     private CertificateCheck() {}
 
-    /** Throws unless the exchange's authority issued the certificate of {@code nodeName} to {@code expected}. */
+    /** Throws unless the exchange's authority issued the certificate of {@code nodeName} to {@code expected}, and the manifest lets it start. */
     public static void checkCertificate(Deployment deployment, String nodeName, PeerIdentity expected) {
+        deployment.loadManifest().checkStartable(nodeName);
         Path file = deployment.getCertificateFile(nodeName);
         Path authorityFile = deployment.getAuthorityCertificateFile();
         X509Certificate certificate = readCertificate(file);

@@ -10,4 +10,9 @@ public interface ClusterDirectory {
      * shard uses only an operator that reports itself as the leader of an active cluster.
      */
     List<ClusterEndpoints> getClusters();
+
+    /** Returns, without blocking, how many gateways the deployment has ever had, or 0 if that is unknown. */
+    default int getGatewayIdCount() {
+        return 0;
+    }
 }

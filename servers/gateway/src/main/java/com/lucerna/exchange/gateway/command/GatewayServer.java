@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway.command;
 import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.affinity.ShortTimeSlice;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ExchangeHistory;
@@ -75,8 +76,10 @@ final class GatewayServer implements AutoCloseable {
     }
 
     private void startServices(Deployment deployment) throws IOException {
-        ExchangeConfig.GatewayConfig config = deployment.exchange().getGateway(gatewayIndex);
         String nodeName = Deployment.getGatewayName(gatewayIndex);
+        DeploymentManifest manifest = deployment.loadManifest();
+        manifest.checkStartable(nodeName);
+        ExchangeConfig.GatewayConfig config = deployment.exchange().getGateway(gatewayIndex);
         GatewaySettings settings = deployment.loadSettings("gateway", GatewaySettings.class, GatewaySettings.DEFAULTS);
         List<byte[]> masterSecrets = MasterSecrets.readSecrets(deployment, nodeName);
         CertificateCheck.checkCertificate(
@@ -98,6 +101,10 @@ final class GatewayServer implements AutoCloseable {
         startPeriodicTask("gateway-watermark", syncer::saveJsonFile, WATERMARK_INTERVAL_MS);
 
         var metrics = new Metrics();
+        metrics.registerGauge(
+                DeploymentManifest.VERSION_GAUGE,
+                DeploymentManifest.VERSION_HELP,
+                () -> directory.getManifest().getVersion());
         var gateway = new Gateway(
                 gatewayIndex, config.resolveAddress(), masterSecrets, settings, directory, watermarkStore, metrics);
         startPeriodicTask(
@@ -108,7 +115,7 @@ final class GatewayServer implements AutoCloseable {
         gateway.setArchives(deployment.listArchiveIds().stream()
                 .map(id -> deployment.loadArchive(id).resolveAddress())
                 .toList());
-        gateway.setRelays(RelayTree.listSources(deployment.exchange(), gatewayIndex));
+        gateway.setRelays(RelayTree.listSources(deployment.exchange(), manifest.listGatewayIds(), gatewayIndex));
 
         startShards(gateway, watermarkStore, config.shardCount(), TlsCredentials.load(deployment, nodeName));
         for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {

@@ -5,6 +5,8 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.config.ManifestReloader;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
@@ -45,6 +47,7 @@ final class RegistryClusterDirectory implements ClusterDirectory {
     }
 
     private final Deployment deployment;
+    private final ManifestReloader manifestReloader;
     private final Supplier<ClusterHistory> registry;
     private final StateFile<Saved> cacheFile;
     private final Map<Integer, Cluster> configuredClusters = new HashMap<>();
@@ -56,6 +59,7 @@ final class RegistryClusterDirectory implements ClusterDirectory {
     RegistryClusterDirectory(Deployment deployment, Path dataDirectory, Supplier<ClusterHistory> registry) {
         this.deployment = deployment;
         this.registry = registry;
+        manifestReloader = new ManifestReloader(deployment);
         cacheFile = new StateFile<>(dataDirectory.resolve("clusters.json"), Saved.class);
         registeredClusters = cacheFile.load().map(Saved::clusters).orElse(List.of());
         readClusterFiles();
@@ -67,7 +71,17 @@ final class RegistryClusterDirectory implements ClusterDirectory {
         return endpoints;
     }
 
+    DeploymentManifest getManifest() {
+        return manifestReloader.getManifest();
+    }
+
+    @Override
+    public int getGatewayIdCount() {
+        return getManifest().gateways().size();
+    }
+
     void refresh() {
+        manifestReloader.reloadManifest();
         try {
             registeredClusters = convertHistory(registry.get());
             isRegistryFailing = false;

@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway.feed;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Arranges the gateways so that the operators send the public feeds to two of them, however many there are. Each other
@@ -23,7 +24,14 @@ public final class RelayTree {
     }
 
     public static List<FeedSource> listSources(ExchangeConfig exchange, int gatewayIndex) {
-        return listParents(gatewayIndex).stream()
+        return listSources(
+                exchange, IntStream.range(0, exchange.gateways().size()).boxed().toList(), gatewayIndex);
+    }
+
+    /** Builds the tree from {@code gatewayIds}, which lacks the removed gateways. */
+    public static List<FeedSource> listSources(ExchangeConfig exchange, List<Integer> gatewayIds, int gatewayIndex) {
+        return listParents(gatewayIds.indexOf(gatewayIndex)).stream()
+                .map(gatewayIds::get)
                 .map(index -> new FeedSource(
                         exchange.getGateway(index).resolveAddress(),
                         new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, index)))

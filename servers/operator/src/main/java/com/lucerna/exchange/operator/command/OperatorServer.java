@@ -5,7 +5,9 @@ import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.affinity.ShortTimeSlice;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.AgentRole;
@@ -19,6 +21,7 @@ import com.lucerna.exchange.operator.handoff.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorKeys;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
+import com.lucerna.exchange.operator.settings.GatewaySet;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
@@ -146,7 +149,8 @@ final class OperatorServer {
                     engine.setKeyListener(keyPublisher);
                     return engineDecorator.apply(engine);
                 });
-        expectArchives(deployment, name);
+        followManifest(credentials);
+        expectArchives(deployment, name, credentials);
         preload.ifPresent(node::setPreload);
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
         CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(CpuDemandTracker.findStage(node.getReport())));
@@ -161,13 +165,35 @@ final class OperatorServer {
                         && peer.generation() == spec.getGeneration());
     }
 
-    private void expectArchives(Deployment deployment, String name) {
+    private void followManifest(TlsCredentials credentials) {
+        metrics.registerGauge(
+                DeploymentManifest.VERSION_GAUGE, DeploymentManifest.VERSION_HELP, node::getManifestVersion);
+        Runnable applyManifest = () -> {
+            DeploymentManifest manifest = credentials.reloadManifest();
+            node.offerGateways(GatewaySet.fromManifest(manifest));
+            for (int gatewayIndex : manifest.listGatewayIds()) {
+                if (manifest.suspendedNodes().contains(Deployment.getGatewayName(gatewayIndex))) {
+                    metrics.withLabel("gateway", gatewayIndex)
+                            .registerGauge(
+                                    GatewaySet.REMOVABLE_GAUGE,
+                                    "1 if this operator leads, and no recovery needs that suspended gateway",
+                                    () -> node.isGatewayRemovable(gatewayIndex) ? 1 : 0);
+                }
+            }
+        };
+        applyManifest.run();
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("manifest").daemon().factory())
+                .scheduleWithFixedDelay(applyManifest, 0, RevocationList.CHECK_PERIOD_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void expectArchives(Deployment deployment, String name, TlsCredentials credentials) {
         ArchivePin pin = node.getArchivePin();
         var file = new WatermarkFile(deployment.getDataDirectory(name));
         pin.restoreWatermark(file.loadWatermark());
         Runnable updatePin = () -> {
             try {
-                if (!deployment.listArchiveIds().isEmpty()) {
+                if (!credentials.reloadManifest().archives().isEmpty()) {
                     pin.enablePin();
                 }
                 file.saveWatermark(pin.getStoredWatermark());

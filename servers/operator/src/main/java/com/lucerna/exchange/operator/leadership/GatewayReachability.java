@@ -76,7 +76,7 @@ public final class GatewayReachability {
     private final NanoClock clock;
     private final long maxSilenceNs;
     private final List<Connection> connections = new ArrayList<>();
-    private final long[] delaysNs;
+    private long[] delaysNs;
     private long sampleNs;
     private int reachedCount;
     private int stableCount;
@@ -86,6 +86,12 @@ public final class GatewayReachability {
         maxSilenceNs = electionTimeoutNs * 3 / 2;
         delaysNs = new long[shardCount];
         sampleNs = clock.nanoTime();
+    }
+
+    /** The connections of removed shards must be closed. */
+    public void setShardCount(int shardCount) {
+        delaysNs = new long[shardCount];
+        sampleConnections(clock.nanoTime());
     }
 
     /** Adds a shard's connection. Its previous one must be closed. */

@@ -9,13 +9,13 @@ import org.slf4j.LoggerFactory;
 final class GatewayLeases {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLeases.class);
 
-    private final Shard[] shards;
+    private final ShardTable shards;
     private final Sequencer sequencer;
     private final RaftNode raft;
     private final ServiceLease serviceLease;
     private long lastCheckNs;
 
-    GatewayLeases(Shard[] shards, Sequencer sequencer, RaftNode raft, long nowNs) {
+    GatewayLeases(ShardTable shards, Sequencer sequencer, RaftNode raft, long nowNs) {
         this.shards = shards;
         this.sequencer = sequencer;
         this.raft = raft;
@@ -35,7 +35,7 @@ final class GatewayLeases {
         lastCheckNs = nowNs;
 
         boolean isAnyShardServing = false;
-        for (Shard shard : shards) {
+        for (Shard shard : shards.getShards()) {
             isAnyShardServing |= shard.isServing(nowNs);
             shard.lease.advanceTime(shard.isHeard, elapsedNs, nowNs);
             shard.isHeard = false;

@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
 import com.lucerna.exchange.replication.link.Watermark;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -33,7 +34,7 @@ public final class LeaderWarmUp {
         var validator = new InputValidator();
         var queue = new InputQueue(/* maxBatchBytes= */ Integer.MAX_VALUE);
         var router = new OutputRouter(
-                new Shard[] {new Shard(0, /* leaseDurationMs= */ 0)}, new Watermark(/* generation= */ 0));
+                new ShardTable(List.of(0), /* leaseDurationMs= */ 0), new Watermark(/* generation= */ 0));
         for (int count = 0; count < LIST_COUNT; count++) {
             validator.checkInputs(/* shardId= */ 0, inputs.getBuffer(), 0, inputs.getLength());
             queue.addInputs(inputs.getBuffer(), 0, inputs.getLength());

@@ -5,6 +5,7 @@ import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
+import com.lucerna.exchange.operator.settings.GatewaySet;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.ExclusionRecord;
 import com.lucerna.exchange.protocol.Frame;
@@ -34,7 +35,6 @@ import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +44,6 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,8 +62,7 @@ public final class OrderPort extends FrameListener {
     private final GatewayReachability gateways;
     private final LongConsumer abortRequestHandler;
     private final Runnable archiveLossHandler;
-    private final Shard[] shards;
-    private final @Nullable Shard[] shardsById;
+    private final ShardTable shards;
     private final GatewayLeases leases;
     private final WitnessSet witnessSet;
     private final InputValidator validator = new InputValidator();
@@ -78,6 +76,8 @@ public final class OrderPort extends FrameListener {
     private Consumer<Frame> handoffFrameHandler = _ -> {};
     private BooleanSupplier majorityCheck = () -> false;
     private Set<Integer> excludedGateways = Set.of();
+    private volatile GatewaySet offeredGateways;
+    private volatile GatewaySet appliedGateways;
     private ServingStatus status;
     private long verifiedPosition;
     private long nextStatusNs;
@@ -100,14 +100,9 @@ public final class OrderPort extends FrameListener {
         this.gateways = gateways;
         this.abortRequestHandler = abortRequestHandler;
         this.archiveLossHandler = archiveLossHandler;
-        List<Integer> shardIds = spec.listShardIds();
-        shards = shardIds.stream()
-                .map(shardId -> new Shard(shardId, spec.settings().shardTimeoutMs()))
-                .toArray(Shard[]::new);
-        shardsById = new Shard[shardIds.getLast() + 1];
-        for (Shard shard : shards) {
-            shardsById[shard.id] = shard;
-        }
+        appliedGateways = spec.getInitialGateways();
+        offeredGateways = appliedGateways;
+        shards = new ShardTable(appliedGateways.shardIds(), spec.settings().shardTimeoutMs());
         leases = new GatewayLeases(shards, sequencer, raft, nowNs);
         witnessSet = new WitnessSet(shards, raft, sequencer, appender, nowNs);
         status = ServingStatus.createInitial(spec.getGeneration());
@@ -124,6 +119,27 @@ public final class OrderPort extends FrameListener {
         majorityCheck = check;
     }
 
+    /** Changes the gateways in the next duty cycle. Any thread may call it. */
+    public void offerGateways(GatewaySet gatewaySet) {
+        offeredGateways = gatewaySet;
+    }
+
+    /** Any thread may call it. */
+    public GatewaySet getAppliedGateways() {
+        return appliedGateways;
+    }
+
+    private void applyOfferedGateways() {
+        GatewaySet offered = offeredGateways;
+        if (offered.manifestVersion() != appliedGateways.manifestVersion()) {
+            LOG.info("Applying manifest version={} with shardIds={}", offered.manifestVersion(), offered.shardIds());
+            shards.replaceShards(offered.shardIds());
+            gateways.setShardCount(offered.shardIds().size());
+            witnessSet.clearRemovableGateways();
+            appliedGateways = offered;
+        }
+    }
+
     public void startListening(OrderNetworks networks) {
         var own = spec.getOwnConfig();
         networks.first()
@@ -134,15 +150,18 @@ public final class OrderPort extends FrameListener {
     /** Sends the status to every shard if it changed or is due, and with it checks the shards' links. */
     public void publishStatus(ServingStatus latest, long latestPosition, long nowNs) {
         verifiedPosition = latestPosition;
+        applyOfferedGateways();
         if (isReadingPaused != sequencer.isInputQueueFull()) {
             isReadingPaused = !isReadingPaused;
-            for (Shard shard : shards) {
+            for (Shard shard : shards.getShards()) {
                 if (shard.link != null) {
                     shard.link.setReadEnabled(!isReadingPaused);
                 }
             }
         }
-        if (!sequencer.pollDisconnectRequest(shards, nowNs) && latest.isSameAs(status) && nowNs - nextStatusNs < 0) {
+        if (!sequencer.pollDisconnectRequest(shards.getShards(), nowNs)
+                && latest.isSameAs(status)
+                && nowNs - nextStatusNs < 0) {
             return;
         }
         boolean hasPaused = nowNs - nextStatusNs > 10 * ServingStatus.INTERVAL_NS;
@@ -152,7 +171,7 @@ public final class OrderPort extends FrameListener {
         witnessSet.sampleSilences(!hasPaused && !isReadingPaused, nowNs);
         witnessSet.advanceChanges(witnesses.getNoticeIndex(), nowNs);
         leases.checkLeases(isNewLeader, !hasPaused && !isReadingPaused, latest.admission(), nowNs);
-        for (Shard shard : shards) {
+        for (Shard shard : shards.getShards()) {
             closeLinkIfUnread(shard);
             if (isNewLeader) {
                 introduceLog(shard);
@@ -209,7 +228,7 @@ public final class OrderPort extends FrameListener {
     Set<Integer> applyExclusions() {
         if (!excludedGateways.equals(witnesses.getExcludedGateways())) {
             excludedGateways = witnesses.getExcludedGateways();
-            for (Shard shard : shards) {
+            for (Shard shard : shards.getShards()) {
                 boolean wasExcluded = shard.isExcluded;
                 shard.isExcluded = excludedGateways.contains(shard.getGatewayIndex());
                 if (shard.isExcluded && !wasExcluded) {
@@ -257,7 +276,7 @@ public final class OrderPort extends FrameListener {
 
     /** Sends every connected shard the message that {@code messageWriter} has begun. */
     public void sendToShards(FrameWriter messageWriter, MessageEncoderFlyweight message) {
-        for (Shard shard : shards) {
+        for (Shard shard : shards.getShards()) {
             if (shard.link != null) {
                 messageWriter.send(shard.link, message);
             }
@@ -265,7 +284,7 @@ public final class OrderPort extends FrameListener {
     }
 
     public void flushLinks() {
-        for (Shard shard : shards) {
+        for (Shard shard : shards.getShards()) {
             if (shard.link != null) {
                 shard.link.flush();
             }
@@ -274,18 +293,18 @@ public final class OrderPort extends FrameListener {
 
     public int getConnectedShardCount() {
         int connectedCount = 0;
-        for (Shard shard : shards) {
+        for (Shard shard : shards.getShards()) {
             connectedCount += shard.link == null ? 0 : 1;
         }
         return connectedCount;
     }
 
     Shard[] getShards() {
-        return shards;
+        return shards.getShards();
     }
 
     OutputRouter createRouter(Watermark watermark) {
-        return new OutputRouter(shardsById, watermark);
+        return new OutputRouter(shards, watermark);
     }
 
     @Override
@@ -343,7 +362,7 @@ public final class OrderPort extends FrameListener {
                 declaration.gatewayIndex());
         raft.declareLost(
                 Set.of(declaration.operatorId()),
-                spec.listShardIds().stream()
+                appliedGateways.shardIds().stream()
                         .filter(shardId -> shardId / Limits.MAX_SHARDS_PER_GATEWAY == declaration.gatewayIndex())
                         .collect(Collectors.toSet()));
     }
@@ -357,7 +376,7 @@ public final class OrderPort extends FrameListener {
     }
 
     private Shard getOwnShard(Link link, int shardId) {
-        Shard shard = Shard.findShard(shardsById, shardId);
+        Shard shard = shards.findShard(shardId);
         if (shard == null
                 || shardId / Limits.MAX_SHARDS_PER_GATEWAY != link.getPeer().id()) {
             throw new MalformedFrameException("shardId=" + shardId + " is not configured for this gateway");
@@ -370,6 +389,7 @@ public final class OrderPort extends FrameListener {
         shard.link = link;
         shard.lease.recordOrderLinkOpen();
         shard.isDiskUnproven = false;
+        shard.isExcluded = excludedGateways.contains(shard.getGatewayIndex());
         shard.reach = gateways.openConnection();
         shard.isHeard = true;
         link.setAttachment(shard);

@@ -58,11 +58,6 @@ final class Shard {
         }
     }
 
-    /** Returns null unless {@code shardId} is configured. */
-    static @Nullable Shard findShard(@Nullable Shard[] shardsById, int shardId) {
-        return shardId >= 0 && shardId < shardsById.length ? shardsById[shardId] : null;
-    }
-
     void closeLink() {
         if (link != null) {
             link.close();

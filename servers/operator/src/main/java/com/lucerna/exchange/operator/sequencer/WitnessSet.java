@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.protocol.ExclusionRecord;
 import com.lucerna.exchange.protocol.sbe.ExclusionNoticeEncoder;
@@ -33,53 +34,74 @@ public final class WitnessSet {
     /** An idle shard sends a frame every second. */
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private final Shard[] shards;
-    private final int gatewayCount;
+    private final ShardTable shards;
+
     private final RaftNode raft;
     private final Sequencer sequencer;
     private final LogAppender appender;
     private final FrameWriter writer = new FrameWriter();
-    private final long[] silencesNs;
-    private final boolean[] wasEverHeard;
+    private final long[] silencesNs = new long[ExchangeConfig.MAX_GATEWAY_COUNT];
+    private final boolean[] wasEverHeard = new boolean[ExchangeConfig.MAX_GATEWAY_COUNT];
+    private volatile Set<Integer> removableGateways = Set.of();
     private ExclusionRecord sentRecord = ExclusionRecord.NONE;
     private long lastChangeIndex;
     private long lastSampleNs;
 
-    WitnessSet(Shard[] shards, RaftNode raft, Sequencer sequencer, LogAppender appender, long nowNs) {
+    WitnessSet(ShardTable shards, RaftNode raft, Sequencer sequencer, LogAppender appender, long nowNs) {
         this.shards = shards;
         this.raft = raft;
         this.sequencer = sequencer;
         this.appender = appender;
-        gatewayCount = shards[shards.length - 1].getGatewayIndex() + 1;
-        silencesNs = new long[gatewayCount];
-        wasEverHeard = new boolean[gatewayCount];
+
         lastSampleNs = nowNs;
     }
 
+    /** Returns the shards that have not answered, and whose exclusion the answers do not prove. */
+    public Set<Integer> listMissingShards(Set<Integer> answeredShardIds) {
+        return Arrays.stream(shards.getShards())
+                .filter(shard -> !answeredShardIds.contains(shard.id)
+                        && !isExclusionProven(shard.getGatewayIndex(), answeredShardIds))
+                .map(shard -> shard.id)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /**
+     * On the leader, returns the excluded gateways if every other one has synced the record that names them. The others then cover all that
+     * those have released, and hold no older record that could form a majority of a smaller set. Any thread may call it.
+     */
+    public Set<Integer> getRemovableGateways() {
+        return removableGateways;
+    }
+
+    void clearRemovableGateways() {
+        removableGateways = Set.of();
+    }
+
     /** Returns whether a majority of the gateways name {@code gatewayIndex} in the last replies of all their shards. */
-    public boolean isExclusionProven(int gatewayIndex, Set<Integer> answeredShardIds) {
+    private boolean isExclusionProven(int gatewayIndex, Set<Integer> answeredShardIds) {
         return isMajorityWithout(shard -> !answeredShardIds.contains(shard.id)
                 || !shard.exclusionRecord.gatewayIndexes().contains(gatewayIndex));
     }
 
     /** Returns whether the gateways that have no shard which {@code isOmitted} are a majority. */
     private boolean isMajorityWithout(Predicate<Shard> isOmitted) {
-        return 2
-                        * Arrays.stream(shards)
-                                .filter(isOmitted)
-                                .mapToInt(Shard::getGatewayIndex)
-                                .distinct()
-                                .count()
-                < gatewayCount;
+        return 2 * selectGatewaysWith(isOmitted).count()
+                < selectGatewaysWith(_ -> true).count();
+    }
+
+    private IntStream selectGatewaysWith(Predicate<Shard> isSelected) {
+        return Arrays.stream(shards.getShards())
+                .filter(isSelected)
+                .mapToInt(Shard::getGatewayIndex)
+                .distinct();
     }
 
     /** {@code wasReading} tells whether this operator has run and read the shards' links since the previous call. */
     void sampleSilences(boolean wasReading, long nowNs) {
-        for (int index = 0; wasReading && index < gatewayCount; index++) {
-            silencesNs[index] += nowNs - lastSampleNs;
-        }
+        long elapsedNs = wasReading ? nowNs - lastSampleNs : 0;
+        selectGatewaysWith(_ -> true).forEach(index -> silencesNs[index] += elapsedNs);
         lastSampleNs = nowNs;
-        for (Shard shard : shards) {
+        for (Shard shard : shards.getShards()) {
             if (shard.isHeard) {
                 silencesNs[shard.getGatewayIndex()] = 0;
                 wasEverHeard[shard.getGatewayIndex()] = true;
@@ -94,17 +116,20 @@ public final class WitnessSet {
             lastChangeIndex = raft.getTermStartIndex();
         }
         ClusterState state = appender.getProjectedState();
-        if (gatewayCount <= 2
+        if ((selectGatewaysWith(_ -> true).count() <= 2
+                        && state.getExcludedGateways().isEmpty())
                 || commitIndex < lastChangeIndex
                 || !appender.isActiveLeader()
                 || state.getPhase() == HandoffPhase.SEALED
                 || !ClusterState.logsWitnessSet(state.getRulesVersion())) {
+            clearRemovableGateways();
             return;
         }
         Set<Integer> excluded = state.getExcludedGateways();
         Set<Integer> named =
                 selectGateways(index -> excluded.contains(index) && (isSilent(index) || !wasEverHeard[index]));
         if (sentRecord.equals(ExclusionRecord.NONE) || !named.equals(sentRecord.gatewayIndexes())) {
+            clearRemovableGateways();
             // The log index orders the records of a term.
             if (commitIndex == sentRecord.logIndex()) {
                 sequencer.requestBatch();
@@ -113,6 +138,11 @@ public final class WitnessSet {
             sentRecord = new ExclusionRecord(state.getGeneration(), raft.getTerm(), commitIndex, named);
         }
         sendRecord();
+        boolean isRecordEverywhere = Arrays.stream(shards.getShards())
+                .allMatch(shard -> named.contains(shard.getGatewayIndex())
+                        ? shard.lease.isExpired()
+                        : shard.exclusionRecord.equals(sentRecord));
+        removableGateways = isRecordEverywhere ? named : Set.of();
         Set<Integer> retained = selectGateways(index -> excluded.contains(index) && !canReadmit(index));
         Set<Integer> extended = selectGateways(index -> retained.contains(index) || isSilent(index));
         Set<Integer> next = canExclude(extended) ? extended : retained;
@@ -143,10 +173,7 @@ public final class WitnessSet {
     }
 
     private Set<Integer> selectGateways(IntPredicate isSelected) {
-        return IntStream.range(0, gatewayCount)
-                .filter(isSelected)
-                .boxed()
-                .collect(Collectors.toCollection(TreeSet::new));
+        return selectGatewaysWith(_ -> true).filter(isSelected).boxed().collect(Collectors.toCollection(TreeSet::new));
     }
 
     private void sendRecord() {
@@ -156,7 +183,7 @@ public final class WitnessSet {
                 .logIndex(sentRecord.logIndex())
                 .putExcludedMask(
                         ExclusionRecord.encodeMask(sentRecord.gatewayIndexes()), 0, ExclusionRecord.MASK_BYTES);
-        for (Shard shard : shards) {
+        for (Shard shard : shards.getShards()) {
             if (shard.link != null && !shard.exclusionRecord.equals(sentRecord)) {
                 writer.send(shard.link, notice);
             }

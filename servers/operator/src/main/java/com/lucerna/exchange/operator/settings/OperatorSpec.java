@@ -7,9 +7,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.state.HandoffPlan;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -61,15 +59,13 @@ public record OperatorSpec(
         return cluster.getOperator(operatorId);
     }
 
-    /** Returns the id of every gateway shard, in ascending order. */
+    /** Returns the gateways that apply until the operator is given those of a manifest. */
+    public GatewaySet getInitialGateways() {
+        return GatewaySet.selectGateways(0, exchange.gateways(), List.of());
+    }
+
     public List<Integer> listShardIds() {
-        List<Integer> shardIds = new ArrayList<>();
-        for (int gatewayIndex = 0; gatewayIndex < exchange.gateways().size(); gatewayIndex++) {
-            for (int i = 0; i < exchange.getGateway(gatewayIndex).shardCount(); i++) {
-                shardIds.add(gatewayIndex * Limits.MAX_SHARDS_PER_GATEWAY + i);
-            }
-        }
-        return shardIds;
+        return getInitialGateways().shardIds();
     }
 
     public Genesis createGenesis() {

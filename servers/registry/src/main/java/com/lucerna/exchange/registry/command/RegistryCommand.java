@@ -2,7 +2,9 @@ package com.lucerna.exchange.registry.command;
 
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.ManifestReloader;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
@@ -168,6 +170,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         Logging.enableServerLogs();
         RegistryReplicas.Replica config =
                 RegistryReplicas.listReplicas(deployment).get(replicaId);
+        deployment.loadManifest().checkStartable(RegistryReplicas.getNodeName(replicaId));
         var statusAddress = new InetSocketAddress(config.host(), config.statusPort());
         try (StoredRegistry stored = StoredRegistry.openReplica(
                         deployment, replicaId, RegistryGenesis.loadGenesis(deployment, replicaId));
@@ -177,7 +180,10 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                         new InetSocketAddress(config.host(), config.port()),
                         RegistryServer.createTlsContext(deployment, RegistryReplicas.getNodeName(replicaId)));
                 var telemetry = new TelemetryServer(
-                        statusAddress, createMetrics(stored), stored::isReady, () -> formatStatus(stored))) {
+                        statusAddress,
+                        createMetrics(stored, new ManifestReloader(deployment)),
+                        stored::isReady,
+                        () -> formatStatus(stored))) {
             LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
             catchUpPeriodically(stored);
         }
@@ -220,10 +226,14 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                 .toString();
     }
 
-    private static Metrics createMetrics(StoredRegistry stored) {
+    private static Metrics createMetrics(StoredRegistry stored, ManifestReloader reloader) {
         record StatusGauge(String name, String help, ToLongFunction<RegistryStatus> value) {}
         SqliteRegistry registry = stored.getRegistry();
         var metrics = new Metrics();
+        metrics.registerGauge(
+                DeploymentManifest.VERSION_GAUGE,
+                DeploymentManifest.VERSION_HELP,
+                () -> reloader.reloadManifest().getVersion());
         metrics.registerGauge(
                 "registry_is_healthy",
                 "1 while this replica is ready and has no alarm",

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.registry.replication;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.registry.journal.FileJournal;
@@ -12,6 +13,7 @@ import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,14 +48,13 @@ public final class RaftJournal implements Journal, Replication {
         replicas = RegistryReplicas.listReplicas(deployment);
         credentials = TlsCredentials.load(deployment, nodeName);
         SSLContext tls = RegistryTls.createClientContext(deployment, nodeName);
+        List<Supplier<URI>> uris = RegistryReplicas.followUris(deployment);
         machine = new JournalStateMachine(
                 local,
                 IntStream.range(0, replicas.size())
                         .filter(id -> id != replicaId)
                         .boxed()
-                        .collect(Collectors.toMap(
-                                id -> id,
-                                id -> new JsonHttpClient(replicas.get(id).createUri(), tls))));
+                        .collect(Collectors.toMap(id -> id, id -> new JsonHttpClient(uris.get(id), tls))));
     }
 
     /** Returns the replication of {@code local} that {@code deployment} configures. */
@@ -66,7 +67,7 @@ public final class RaftJournal implements Journal, Replication {
         }
         if (Files.exists(logDirectory)) {
             throw new UserInputException(logDirectory + " shows that this registry has other replicas, but "
-                    + RegistryReplicas.getFile(deployment) + " is missing");
+                    + ManifestFile.getFile(deployment) + " lists none");
         }
         return () -> local;
     }

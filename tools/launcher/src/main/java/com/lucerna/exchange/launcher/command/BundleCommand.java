@@ -31,7 +31,7 @@ public final class BundleCommand implements Subcommand, Runnable {
             names = "--registry",
             split = ",",
             paramLabel = "HOST",
-            description = "The hosts of the registry's 3 replicas, to add two or to move one.")
+            description = "The hosts of the registry's 3 replicas, to add two to a single one.")
     private @Nullable List<String> registryHosts;
 
     @Parameters(

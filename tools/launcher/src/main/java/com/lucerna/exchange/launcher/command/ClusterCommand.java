@@ -4,13 +4,16 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.NodeFiles;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
+import com.lucerna.exchange.launcher.provision.ServerHosts;
 import com.lucerna.exchange.launcher.status.ClusterReport;
 import com.lucerna.exchange.launcher.status.ExchangeStatus;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -29,7 +33,11 @@ import tools.jackson.databind.node.ObjectNode;
             ClusterCommand.Up.class,
             ClusterCommand.Status.class,
             ClusterCommand.RestartGateways.class,
+            AddGatewayCommand.class,
+            RemoveGatewayCommand.class,
+            MoveNodeCommand.class,
             ClusterCommand.AddArchive.class,
+            ClusterCommand.RemoveArchive.class,
             ClusterCommand.SetSites.class,
             ClusterCommand.WriteTargets.class,
             ClusterCommand.Down.class
@@ -112,18 +120,44 @@ public final class ClusterCommand implements Subcommand {
         @Override
         public void run() {
             Deployment deployment = deploymentOption.loadDeployment();
-            SiteLayout.loadLayout(deployment).checkSurvivors("archives", List.of(host), 0);
+            deployment.loadManifest().getSiteLayout().checkSurvivors("archives", List.of(host), 0);
             int archiveId = DeploymentBuilder.addArchive(deployment, host, publicKeys.createProvisioner());
             publicKeys.publishBundles(deployment);
             System.out.println(
-                    "Created " + deployment.getArchiveFile(archiveId) + ". Gateways read it when they start.");
+                    "Created " + Deployment.getArchiveName(archiveId) + ". Gateways use it from their next start.");
+        }
+    }
+
+    @Command(
+            name = "remove-archive",
+            description =
+                    "Stop an archive on this machine, revoke its certificate, and take it out of the manifest. Its files stay.")
+    static final class RemoveArchive implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Parameters(paramLabel = "NAME", description = "Such as archive-1.")
+        private String name = "";
+
+        @Override
+        public void run() {
+            Deployment deployment = deploymentOption.loadDeployment();
+            Node archive = Node.parseName(name);
+            if (!Node.listArchives(deployment).contains(archive)) {
+                throw new UserInputException("the deployment has no archive with name=" + name);
+            }
+            new LocalCluster(deployment, true).stopNodes(List.of(archive));
+            NodeFiles.revokeCertificate(deployment, name);
+            deployment.updateManifest(draft -> draft.archives.removeIf(entry -> entry.id() == archive.id()));
+            ScrapeTargets.writeFile(deployment);
+            System.out.println("Removed " + name + ".");
         }
     }
 
     @Command(
             name = "set-sites",
             description =
-                    "Assign hosts to sites, also before they get a server. 'lucerna bundle' passes the result to separate hosts.")
+                    "Assign hosts to sites, also before they get a server, or choose the preferred site. 'lucerna bundle' passes the result to separate hosts.")
     static final class SetSites implements Runnable {
         @Mixin
         private final DeploymentOption deploymentOption = new DeploymentOption();
@@ -134,12 +168,13 @@ public final class ClusterCommand implements Subcommand {
         @Override
         public void run() {
             Deployment deployment = deploymentOption.loadDeployment();
-            SiteLayout layout = sites.assignHosts(SiteLayout.loadLayout(deployment));
-            ServerHosts.fromDeployment(
-                            deployment,
-                            new LocalCluster(deployment, true).listGenerations().getLast())
+            SiteLayout layout = sites.assignHosts(deployment.loadManifest().getSiteLayout());
+            var cluster = new LocalCluster(deployment, true);
+            ServerHosts.selectHosts(
+                            ServerHosts.mapHosts(cluster),
+                            cluster.listGenerations().getLast())
                     .checkSiteLoss(layout);
-            layout.saveLayout(deployment);
+            deployment.updateManifest(sites::updateDraft);
             layout.hosts().forEach(entry -> System.out.println(entry.site() + " " + entry.host()));
         }
     }

@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
+import com.lucerna.exchange.launcher.provision.ServerHosts;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -137,7 +138,7 @@ public final class InitCommand implements Subcommand, Runnable {
                 registryHosts.subList(1, registryHosts.size()),
                 hosts.archives(),
                 publicKeys.createProvisioner());
-        layout.saveLayout(deployment);
+        deployment.updateManifest(sites::updateDraft);
         System.out.println("Created exchange " + deployment.exchange().exchangeId() + " in " + deployment.directory());
         publicKeys.publishBundles(deployment);
     }

@@ -128,6 +128,7 @@ public final class BundleInstaller {
         }
         Deployment installed = Deployment.load(directory);
         RollbackCheck.checkNoRollback(installed, merged);
+        RollbackCheck.checkHasManifest(installed, bundle);
         List<String> changedNames = TrustedKeys.collectKeys(installed, installed.listGenerations())
                 .listDifferences(TrustedKeys.collectKeys(merged, installed.listGenerations()));
         if (changedNames.isEmpty()) {

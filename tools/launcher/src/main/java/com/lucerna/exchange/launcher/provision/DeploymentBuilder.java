@@ -8,13 +8,14 @@ import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ExchangeConfig.GatewayConfig;
 import com.lucerna.exchange.config.ExchangeConfig.RegistryConfig;
+import com.lucerna.exchange.config.ManifestDraft;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.SecretFiles;
-import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -91,7 +92,7 @@ public final class DeploymentBuilder {
                 provisioner, new PortAllocator(basePort, provisioner.hasFixedPorts()), plan.registryHost());
         SigningKey adminKey = SigningKey.generateKey(RANDOM);
         var deployment = new Deployment(directory.toAbsolutePath().normalize(), builder.planExchange(plan, adminKey));
-        Optional<RegistryReplicas> replicas = Optional.of(otherRegistryHosts)
+        Optional<List<RegistryReplicas.Replica>> replicas = Optional.of(otherRegistryHosts)
                 .filter(hosts -> !hosts.isEmpty())
                 .map(hosts -> builder.planReplicas(
                         deployment,
@@ -99,13 +100,15 @@ public final class DeploymentBuilder {
                                 .toList()));
         ClusterConfig cluster =
                 builder.planCluster(plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs());
-        List<ArchiveConfig> archives = mapWithIndex(archiveHosts, builder::planArchive);
+        List<DeploymentManifest.Archive> archives = mapWithIndex(archiveHosts, builder::planArchive);
 
         SettingsCheck.checkAllTables(deployment);
         writeAdministratorKeys(deployment, adminKey);
         builder.provisionNodes(deployment);
-        replicas.ifPresent(config -> TomlFiles.write(RegistryReplicas.getFile(deployment), config));
-        IntStream.range(0, archives.size()).forEach(id -> deployment.saveArchive(id, archives.get(id)));
+        deployment.updateManifest(draft -> {
+            replicas.ifPresent(list -> replaceReplicas(draft, list));
+            draft.archives.addAll(archives);
+        });
         deployment.saveCluster(cluster);
         deployment.saveExchange();
         builder.finishNodes(deployment);
@@ -145,34 +148,47 @@ public final class DeploymentBuilder {
         return ProvisioningLock.callWithLock(deployment, () -> {
             List<Integer> archiveIds = deployment.listArchiveIds();
             int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
+            while (NodeFiles.isRevoked(deployment, Deployment.getArchiveName(archiveId))) {
+                archiveId++;
+            }
             var builder = new DeploymentBuilder(deployment, provisioner);
-            ArchiveConfig archive = builder.planArchive(archiveId, host);
+            DeploymentManifest.Archive archive = builder.planArchive(archiveId, host);
             builder.provisionNodes(deployment);
-            deployment.saveArchive(archiveId, archive);
+            deployment.updateManifest(draft -> draft.archives.add(archive));
             builder.finishNodes(deployment);
             return archiveId;
         });
     }
 
-    /** Gives the registry a replica on each of {@code hosts}, and returns the changed deployment. One that stays keeps its ports and key. */
+    /** Adds a suspended gateway on each of {@code hosts}, and returns them. */
+    static List<Node> addGateways(Deployment deployment, List<String> hosts, int shardCount, Provisioner provisioner) {
+        var builder = new DeploymentBuilder(deployment, provisioner);
+        int firstId = deployment.loadManifest().gateways().size();
+        List<GatewayConfig> gateways =
+                mapWithIndex(hosts, (index, host) -> builder.planGateway(firstId + index, host, shardCount));
+        List<Node> nodes = List.copyOf(builder.hostsByNewNode.keySet());
+        builder.provisionNodes(deployment);
+        deployment.updateManifest(draft -> {
+            draft.gateways.addAll(gateways);
+            nodes.forEach(node -> draft.suspendedNodes.add(node.getName()));
+        });
+        builder.finishNodes(deployment);
+        return nodes;
+    }
+
+    /** Gives a single registry a replica on each of {@code hosts}, and returns the changed deployment. One that stays keeps its ports and key. */
     public static Deployment setRegistryHosts(Deployment deployment, List<String> hosts, Provisioner provisioner) {
         var builder = new DeploymentBuilder(deployment, provisioner);
-        RegistryReplicas config = builder.planReplicas(deployment, hosts);
-        RegistryReplicas.Replica first = config.replicas().getFirst();
-        var changed = new Deployment(
-                deployment.directory(),
-                deployment
-                        .exchange()
-                        .withRegistry(new RegistryConfig(
-                                first.host(),
-                                first.port(),
-                                first.statusPort(),
-                                deployment.exchange().registry().faucet())));
-        builder.provisionNodes(changed);
-        TomlFiles.write(RegistryReplicas.getFile(changed), config);
-        changed.saveExchange();
-        builder.finishNodes(changed);
-        return changed;
+        List<RegistryReplicas.Replica> replicas = builder.planReplicas(deployment, hosts);
+        builder.provisionNodes(deployment);
+        deployment.updateManifest(draft -> replaceReplicas(draft, replicas));
+        builder.finishNodes(deployment);
+        return Deployment.load(deployment.directory());
+    }
+
+    private static void replaceReplicas(ManifestDraft draft, List<RegistryReplicas.Replica> replicas) {
+        draft.registryReplicas.clear();
+        draft.registryReplicas.addAll(replicas);
     }
 
     /** Certifies the new TLS keys of existing servers, and revokes their earlier certificates. */
@@ -183,18 +199,27 @@ public final class DeploymentBuilder {
                 throw new UserInputException("the deployment has no node=" + node.getName());
             }
             builder.addNode(node, node.getStatusAddress(deployment).getHostString());
-            if (node.kind() == Node.Kind.OPERATOR
-                    && !provisioner
-                            .getVerifyingKey(node)
-                            .equals(deployment
-                                    .loadCluster(node.generation())
-                                    .getOperator(node.id())
-                                    .publicKey())) {
-                throw new UserInputException(
-                        "node=" + node.getName() + " has another signing key, which only an upgrade can change");
-            }
+            checkSigningKey(deployment, node, provisioner);
         }
         builder.provisionNodes(deployment);
+    }
+
+    static void checkSigningKey(Deployment deployment, Node node, Provisioner provisioner) {
+        if (node.kind() == Node.Kind.OPERATOR
+                && !provisioner
+                        .getVerifyingKey(node)
+                        .equals(deployment
+                                .loadCluster(node.generation())
+                                .getOperator(node.id())
+                                .publicKey())) {
+            throw new UserInputException(
+                    "node=" + node.getName() + " has another signing key, which only an upgrade can change");
+        }
+    }
+
+    private GatewayConfig planGateway(int id, String host, int shardCount) {
+        return planNode(
+                Node.ofGateway(id), host, port -> new GatewayConfig(host, port, port + 1, port + 2, shardCount));
     }
 
     private ExchangeConfig planExchange(DeploymentPlan plan, SigningKey adminKey) {
@@ -202,12 +227,8 @@ public final class DeploymentBuilder {
                 Node.REGISTRY,
                 registryHost,
                 port -> new RegistryConfig(registryHost, port, port + 1, plan.hasFaucet()));
-        List<GatewayConfig> gateways = mapWithIndex(
-                plan.gatewayHosts(),
-                (id, host) -> planNode(
-                        Node.ofGateway(id),
-                        host,
-                        port -> new GatewayConfig(host, port, port + 1, port + 2, plan.shardCount())));
+        List<GatewayConfig> gateways =
+                mapWithIndex(plan.gatewayHosts(), (id, host) -> planGateway(id, host, plan.shardCount()));
         return checkInput(() -> new ExchangeConfig(
                 FORMAT_VERSION,
                 "lucerna-" + HexFormat.of().formatHex(generateSecret(), 0, EXCHANGE_ID_BYTES),
@@ -234,7 +255,7 @@ public final class DeploymentBuilder {
         return cluster;
     }
 
-    private RegistryReplicas planReplicas(Deployment deployment, List<String> hosts) {
+    private List<RegistryReplicas.Replica> planReplicas(Deployment deployment, List<String> hosts) {
         if (hosts.size() != RegistryReplicas.REPLICATED_COUNT) {
             throw new UserInputException(
                     "a replicated registry needs " + RegistryReplicas.REPLICATED_COUNT + " hosts, not " + hosts);
@@ -243,7 +264,15 @@ public final class DeploymentBuilder {
             throw new UserInputException("the registry's replicas need different hosts, not " + hosts);
         }
         List<RegistryReplicas.Replica> existing = RegistryReplicas.listReplicas(deployment);
-        return new RegistryReplicas(FORMAT_VERSION, mapWithIndex(hosts, (id, host) -> {
+        if (existing.size() > 1
+                && !existing.stream()
+                        .map(RegistryReplicas.Replica::host)
+                        .toList()
+                        .equals(hosts)) {
+            throw new UserInputException(
+                    "the registry already has its replicas; move one with 'lucerna cluster move-node'");
+        }
+        return mapWithIndex(hosts, (id, host) -> {
             if (id >= existing.size() || !existing.get(id).host().equals(host)) {
                 return planNode(
                         Node.ofRegistry(id),
@@ -256,11 +285,13 @@ public final class DeploymentBuilder {
                     ? replica
                     : new RegistryReplicas.Replica(
                             host, replica.port(), replica.statusPort(), ports.allocateRegistryPeerPort(host));
-        }));
+        });
     }
 
-    private ArchiveConfig planArchive(int id, String host) {
-        return planNode(Node.ofArchive(id), host, port -> new ArchiveConfig(FORMAT_VERSION, host, port, port + 1));
+    private DeploymentManifest.Archive planArchive(int id, String host) {
+        return DeploymentManifest.Archive.fromConfig(
+                id,
+                planNode(Node.ofArchive(id), host, port -> new ArchiveConfig(FORMAT_VERSION, host, port, port + 1)));
     }
 
     /** Returns the configuration that {@code configFactory} creates from the server's first port. */

@@ -60,6 +60,22 @@ final class LocalProvisioner implements Provisioner {
         }
     }
 
+    @Override
+    public void checkNewKey(Deployment deployment, Node node) {
+        if (Files.exists(deployment.getKeys(node.getName()).getPublicKeysFile())) {
+            throw new UserInputException("node=" + node.getName() + " generates its own keys: run 'lucerna host keygen "
+                    + node.getName() + "' on its new host, and pass --public-keys");
+        }
+    }
+
+    @Override
+    public void replaceKey(Deployment deployment, Node node, String host) {
+        NodeFiles.revokeCertificate(deployment, node.getName());
+        var tlsKey = CertificateAuthority.TlsKey.generateKey();
+        SecretFiles.replacePrivateFile(deployment.getTlsKeyFile(node.getName()), tlsKey.privateKey());
+        NodeFiles.writeCertificate(deployment, node, host, tlsKey.publicKey());
+    }
+
     /** Removes what an interrupted command has left. Without the marker, the files may be those of a server that has run. */
     private static void startAttempt(Deployment deployment, Node node, KeyDirectory keys) {
         Path dataDirectory = deployment.getDataDirectory(node.getName());

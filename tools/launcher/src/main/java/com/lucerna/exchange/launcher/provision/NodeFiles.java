@@ -52,6 +52,27 @@ public final class NodeFiles {
         return secrets;
     }
 
+    /** Revokes the present certificate of {@code nodeName} in {@code ca.pem}, which clients read, and in the manifest. */
+    public static void revokeCertificate(Deployment deployment, String nodeName) {
+        deployment.updateManifest(draft -> draft.revokedCertificates.add(readSerialNumber(deployment, nodeName)));
+        CertificateAuthority authority = CertificateAuthority.load(deployment)
+                .revokeCertificate(PemCertificate.readText(deployment.getCertificateFile(nodeName)));
+        DurableFiles.replaceFile(
+                deployment.getAuthorityCertificateFile(), authority.root().certificate(), DurableFiles.Access.PUBLIC);
+    }
+
+    /** Returns whether {@code nodeName} has a certificate in this directory that the manifest revokes. */
+    static boolean isRevoked(Deployment deployment, String nodeName) {
+        return Files.exists(deployment.getCertificateFile(nodeName))
+                && deployment.loadManifest().revokedCertificates().contains(readSerialNumber(deployment, nodeName));
+    }
+
+    static String readSerialNumber(Deployment deployment, String nodeName) {
+        return PemCertificate.parseCertificate(PemCertificate.readText(deployment.getCertificateFile(nodeName)))
+                .getSerialNumber()
+                .toString(16);
+    }
+
     static void writeCertificate(Deployment deployment, Node node, String host, String publicKey) {
         String certificate =
                 CertificateAuthority.load(deployment).certifyKey(node.getIdentity(), List.of(host), publicKey);

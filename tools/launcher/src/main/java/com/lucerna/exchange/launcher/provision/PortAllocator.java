@@ -4,7 +4,6 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -41,14 +40,27 @@ public final class PortAllocator {
                     Node.listOperators(deployment, deployment.listGenerations().getLast()));
         }
         for (Node node : nodes) {
-            InetSocketAddress status = node.getStatusAddress(deployment);
-            int portCount = getBlock(node.kind()).portCount();
-            allocator.usedAddresses.addAll(
-                    listAddresses(status.getHostString(), status.getPort() + 1 - portCount, portCount));
+            String host = node.getStatusAddress(deployment).getHostString();
+            listPorts(deployment, node).forEach(port -> allocator.usedAddresses.add(new Address(host, port)));
         }
-        RegistryReplicas.listReplicas(deployment)
-                .forEach(replica -> allocator.usedAddresses.add(new Address(replica.host(), replica.peerPort())));
+        // Servers forward the connections for these addresses.
+        deployment
+                .loadManifest()
+                .moves()
+                .forEach(move ->
+                        move.ports().forEach(port -> allocator.usedAddresses.add(new Address(move.fromHost(), port))));
         return allocator;
+    }
+
+    static List<Integer> listPorts(Deployment deployment, Node node) {
+        int statusPort = node.getStatusAddress(deployment).getPort();
+        IntStream ports =
+                IntStream.rangeClosed(statusPort + 1 - getBlock(node.kind()).portCount(), statusPort);
+        IntStream peerPorts = node.kind() == Node.Kind.REGISTRY
+                ? IntStream.of(
+                        RegistryReplicas.listReplicas(deployment).get(node.id()).peerPort())
+                : IntStream.empty();
+        return IntStream.concat(ports, peerPorts).distinct().boxed().toList();
     }
 
     /** Returns the first port of a new server. */

@@ -23,4 +23,10 @@ public interface Provisioner {
 
     /** Writes what the administrator's directory holds of {@code node}. */
     void provisionNode(Deployment deployment, Node node, String host);
+
+    /** Throws unless it has a TLS key for the existing {@code node} that differs from the certified one. It writes nothing. */
+    void checkNewKey(Deployment deployment, Node node);
+
+    /** Revokes the certificate of the existing {@code node}, and certifies its new TLS key. It can be repeated after a crash. */
+    void replaceKey(Deployment deployment, Node node, String host);
 }

@@ -21,7 +21,7 @@ import org.agrona.IoUtil;
 /** The files that every host of a deployment has, as text by relative path. */
 final class PublicFiles {
     static final Pattern PATH = Pattern.compile(
-            "ca\\.pem|(lucerna|settings|sites|history|registry-replicas|(cluster|archive)-[0-9]+)\\.toml|cluster-[0-9]+\\.retired|"
+            "ca\\.pem|(lucerna|manifest|settings|history|(cluster|archive)-[0-9]+)\\.toml|cluster-[0-9]+\\.retired|"
                     + "(api|wallet)-master\\.fingerprints|" + PinnedKeys.DIRECTORY_NAME + "/"
                     + PinnedKeys.NAME_PATTERN);
 

@@ -5,9 +5,9 @@ import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.transport.PemCertificate;
-import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -47,11 +47,24 @@ record RemoteProvisioner(Path publicKeyDirectory) implements Provisioner {
         TomlFiles.write(keys.getPublicKeysFile(), publicKeys);
     }
 
+    @Override
+    public void checkNewKey(Deployment deployment, Node node) {
+        if (PemCertificate.extractPublicKey(PemCertificate.readText(deployment.getCertificateFile(node.getName())))
+                .equals(readKeys(node).tlsKey())) {
+            throw new UserInputException(PublicKeys.getFile(publicKeyDirectory, node)
+                    + " has the TLS key of the old host; run 'lucerna host keygen " + node.getName()
+                    + "' on the new one");
+        }
+        DeploymentBuilder.checkSigningKey(deployment, node, this);
+    }
+
+    @Override
+    public void replaceKey(Deployment deployment, Node node, String host) {
+        provisionNode(deployment, node, host);
+    }
+
     private static void revokeCertificate(Deployment deployment, Node node, KeyDirectory keys) {
-        CertificateAuthority authority = CertificateAuthority.load(deployment)
-                .revokeCertificate(PemCertificate.readText(keys.getCertificateFile()));
-        DurableFiles.replaceFile(
-                deployment.getAuthorityCertificateFile(), authority.root().certificate(), DurableFiles.Access.PUBLIC);
+        NodeFiles.revokeCertificate(deployment, node.getName());
         DurableFiles.deleteFile(keys.getTlsKeyFile());
         if (node.kind() == Node.Kind.REGISTRY) {
             DurableFiles.replaceFile(

@@ -3,6 +3,7 @@ package com.lucerna.exchange.launcher.provision;
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.UserInputException;
@@ -11,7 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
-/** Refuses an outdated bundle that would undo a revocation, a restore or a rotation that its host knows of. */
+/** Refuses an outdated bundle that would undo a version of the manifest, a revocation, a restore or a rotation that its host knows of. */
 final class RollbackCheck {
     static final String BACKUP_INSTRUCTION =
             "An administrator's directory that was restored from a backup first needs the hosts' files:"
@@ -47,6 +48,16 @@ final class RollbackCheck {
                     "the bundle's master secret is not a known successor of this host's, and may be a retired one. "
                             + BACKUP_INSTRUCTION + ". If instead this host has missed a rotation, delete "
                             + installedSecrets.file() + " and repeat this command");
+        }
+        if (!merged.loadManifest().isDerivedFrom(installed.loadManifest())) {
+            throw createRefusal("manifest version=" + installed.loadManifest().getVersion());
+        }
+    }
+
+    /** Such a bundle would leave the manifest, but replace the files that were exported from it. */
+    static void checkHasManifest(Deployment installed, Bundle bundle) {
+        if (installed.loadManifest().getVersion() > 0 && !bundle.files().containsKey(ManifestFile.FILE_NAME)) {
+            throw createRefusal("the creation of " + ManifestFile.FILE_NAME);
         }
     }
 

@@ -39,7 +39,7 @@ public record ClusterReport(
 
     public static ClusterReport collect(LocalCluster cluster, Duration timeout) {
         List<Node> nodes = new ArrayList<>(cluster.listNodes());
-        SiteLayout layout = SiteLayout.loadLayout(cluster.getDeployment());
+        SiteLayout layout = cluster.getDeployment().loadManifest().getSiteLayout();
         Map<Node, String> sites = new HashMap<>();
         for (Node node : nodes) {
             layout.findSite(node.getStatusAddress(cluster.getDeployment()).getHostString())

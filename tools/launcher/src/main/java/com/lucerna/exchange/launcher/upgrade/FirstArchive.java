@@ -50,7 +50,7 @@ final class FirstArchive {
                 && standbyStatuses.stream().anyMatch(status -> !status.hasNonNull("service"))) {
             throw new UserInputException("the new cluster runs release 0.1.0, which serves no archive, so the history "
                     + "would lack all of its time; use a later release, or accept that by stopping the archives and "
-                    + "moving each archive-N.toml out of directory=" + deployment.directory());
+                    + "running 'lucerna cluster remove-archive' for each");
         }
     }
 

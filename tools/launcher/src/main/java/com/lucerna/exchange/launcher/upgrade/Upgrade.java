@@ -100,7 +100,7 @@ public final class Upgrade {
                     "rulesVersion=" + rulesVersion + " is more than one step below the active rulesVersion="
                             + activeRulesVersion + "; go back one release at a time");
         }
-        SiteLayout.loadLayout(deployment).checkMajority("operators", hosts);
+        deployment.loadManifest().getSiteLayout().checkMajority("operators", hosts);
         return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, provisioner);
     }
 
@@ -138,7 +138,7 @@ public final class Upgrade {
 
     /** Spreads the operators evenly over the sites on this machine, if there are any. */
     private List<String> listLocalHosts(int operatorCount) {
-        SiteLayout layout = SiteLayout.loadLayout(deployment);
+        SiteLayout layout = deployment.loadManifest().getSiteLayout();
         List<String> hosts = layout.chooseHosts(
                 layout.hosts().stream().map(SiteLayout.HostSite::host).toList(), operatorCount);
         return IntStream.range(0, operatorCount)

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -125,7 +126,9 @@ class BundleTest {
         List<RegistryReplicas.Replica> expected =
                 RegistryReplicas.listReplicas(administrator).subList(1, 3);
 
-        DeploymentBuilder.setRegistryHosts(administrator, List.of("127.0.0.9", "127.0.0.3", "127.0.0.5"), provisioner);
+        generateKeys("other-host", "registry");
+        new NodeMoves(new LocalCluster(administrator, false), Map.of(Node.REGISTRY, "127.0.0.9"), provisioner)
+                .recordMoves(_ -> {});
 
         Deployment changed = Deployment.load(administrator.directory());
         assertThat(RegistryReplicas.listReplicas(changed).subList(1, 3)).isEqualTo(expected);

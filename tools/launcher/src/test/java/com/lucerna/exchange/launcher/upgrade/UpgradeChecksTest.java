@@ -68,9 +68,7 @@ class UpgradeChecksTest {
 
         assertThatThrownBy(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, List.of()))
                 .hasMessageContaining("no operator of the new cluster answers");
-        for (int id : deployment.listArchiveIds()) {
-            Files.delete(deployment.directory().resolve("archive-" + id + ".toml"));
-        }
+        deployment.updateManifest(draft -> draft.archives.clear());
         assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, firstRelease))
                 .doesNotThrowAnyException();
     }

@@ -1,0 +1,183 @@
+package com.lucerna.exchange.launcher.provision;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.config.ManifestDraft;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.ScrapeTargets;
+import com.lucerna.exchange.launcher.StatusClient;
+import com.lucerna.exchange.replication.state.ClusterState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Adds, removes and moves servers of a running exchange (journal/deployment-manifest.md). A first version of the manifest suspends the
+ * server. Once the {@link Confirmations} are complete, a second one ends that. A repeated call continues an interrupted one.
+ */
+public final class ServerChanges {
+    private static final int MIN_REMAINING_GATEWAY_COUNT = 2;
+
+    private final LocalCluster cluster;
+    private final Deployment deployment;
+    private final Consumer<ManifestDraft> siteChange;
+    private final Consumer<String> progress;
+    private final Confirmations confirmations;
+
+    /**
+     * Changes nothing yet.
+     *
+     * @param siteChange assigns the new hosts to sites
+     * @param timeout the limit of each wait for other servers
+     */
+    public ServerChanges(
+            LocalCluster cluster, Consumer<ManifestDraft> siteChange, Duration timeout, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.siteChange = siteChange;
+        this.progress = progress;
+        deployment = cluster.getDeployment();
+        confirmations = new Confirmations(cluster, timeout, progress);
+    }
+
+    /** Adds a gateway on each of {@code hosts}, starts those whose keys are in this directory, and returns them all. */
+    public List<Node> addGateways(List<String> hosts, int shardCount, Provisioner provisioner) {
+        return ProvisioningLock.callWithLock(deployment, () -> {
+            DeploymentManifest manifest = deployment.loadManifest();
+            List<Node> gateways = Node.listGateways(deployment).stream()
+                    .filter(node -> manifest.suspendedNodes().contains(node.getName())
+                            && !NodeFiles.isRevoked(deployment, node.getName()))
+                    .toList();
+            if (!gateways.stream()
+                    .map(node -> manifest.gateways().get(node.id()).host())
+                    .toList()
+                    .equals(hosts)) {
+                Map<Node, String> hostsByNode = new LinkedHashMap<>();
+                hosts.forEach(host ->
+                        hostsByNode.put(Node.ofGateway(manifest.gateways().size() + hostsByNode.size()), host));
+                checkSiteLoss(hostsByNode, List.of());
+                confirmations.checkRunning(confirmations.listConfirmers(hostsByNode.keySet()));
+                deployment.updateManifest(siteChange);
+                gateways = DeploymentBuilder.addGateways(deployment, hosts, shardCount, provisioner);
+            }
+            publishAndWait(gateways);
+            resumeNodes(gateways);
+            return gateways;
+        });
+    }
+
+    /** Drains those of {@code gateways} that run on this machine, revokes their certificates, and removes them from the witnesses. */
+    public void removeGateways(List<Node> gateways) {
+        ProvisioningLock.callWithLock(deployment, () -> {
+            checkRemovable(gateways);
+            confirmations.checkRunning(confirmations.listConfirmers(gateways));
+            cluster.stopNodes(gateways);
+            deployment.updateManifest(draft -> gateways.forEach(node -> draft.suspendedNodes.add(node.getName())));
+            gateways.forEach(node -> NodeFiles.revokeCertificate(deployment, node.getName()));
+            publishAndWait(gateways);
+            confirmations.waitUntilRemovable(gateways);
+            deployment.updateManifest(draft -> gateways.forEach(node -> {
+                draft.suspendedNodes.remove(node.getName());
+                draft.removedGatewayIds.add(node.id());
+            }));
+            publishFiles("Install the bundles once more on every host");
+            return gateways;
+        });
+    }
+
+    private void checkRemovable(List<Node> gateways) {
+        List<Node> allGateways = Node.listGateways(deployment);
+        checkListed(gateways, allGateways, "gateway");
+        int minCount = Math.max(MIN_REMAINING_GATEWAY_COUNT, allGateways.size() / 2 + 1);
+        if (allGateways.size() - gateways.size() < minCount) {
+            throw new UserInputException("at least " + minCount + " of " + allGateways.size()
+                    + " gateways must remain, to take over as witnesses");
+        }
+        int rulesVersion =
+                deployment.loadCluster(cluster.listGenerations().getFirst()).rulesVersion();
+        if (!ClusterState.logsWitnessSet(rulesVersion)) {
+            throw new UserInputException("a cluster with rules_version=" + rulesVersion
+                    + " cannot remove a gateway; upgrade and retire it first");
+        }
+        checkSiteLoss(Map.of(), gateways);
+    }
+
+    /** Gives each server its host and a new TLS key. It stops and starts those whose keys are in this directory. */
+    public void moveNodes(Map<Node, String> hostsByNode, Provisioner provisioner) {
+        ProvisioningLock.callWithLock(deployment, () -> {
+            List<Node> nodes = List.copyOf(hostsByNode.keySet());
+            checkListed(nodes, cluster.listNodes(), "server");
+            var moves = new NodeMoves(cluster, hostsByNode, provisioner);
+            moves.checkMoves();
+            checkSiteLoss(hostsByNode, List.of());
+            List<Node> confirmers = confirmations.listConfirmers(nodes);
+            confirmations.checkRunning(confirmers);
+            checkMajorityStays(Node.listRegistryServers(deployment), nodes, confirmers);
+            cluster.listGenerations()
+                    .forEach(generation ->
+                            checkMajorityStays(Node.listOperators(deployment, generation), nodes, confirmers));
+            cluster.stopNodes(nodes);
+            moves.recordMoves(siteChange);
+            publishAndWait(nodes);
+            resumeNodes(nodes);
+            return nodes;
+        });
+    }
+
+    private void checkMajorityStays(List<Node> group, List<Node> movedNodes, List<Node> confirmers) {
+        if (Collections.disjoint(group, movedNodes)) {
+            return;
+        }
+        List<Node> stayingNodes = cluster.listReadyNodes(
+                group.stream().filter(confirmers::contains).toList(), StatusClient.COMMAND_TIMEOUT);
+        if (2 * stayingNodes.size() <= group.size()) {
+            throw new UserInputException(
+                    "a majority of " + group.stream().map(Node::getName).toList() + " must stay and be ready, but only "
+                            + stayingNodes.stream().map(Node::getName).toList() + " would; move fewer at a time");
+        }
+    }
+
+    private static void checkListed(List<Node> nodes, List<Node> knownNodes, String role) {
+        nodes.stream().filter(node -> !knownNodes.contains(node)).findFirst().ifPresent(node -> {
+            throw new UserInputException("the deployment has no " + role + " with name=" + node.getName());
+        });
+    }
+
+    private void checkSiteLoss(Map<Node, String> newHostsByNode, List<Node> removedNodes) {
+        var draft = new ManifestDraft(deployment.loadManifest());
+        siteChange.accept(draft);
+        Map<Node, String> hostsByNode = ServerHosts.mapHosts(cluster);
+        hostsByNode.putAll(newHostsByNode);
+        removedNodes.forEach(hostsByNode::remove);
+        ServerHosts.selectHosts(hostsByNode, cluster.listGenerations().getLast())
+                .checkSiteLoss(draft.sites);
+    }
+
+    private void publishAndWait(List<Node> changedNodes) {
+        publishFiles("Install the bundles on every host");
+        confirmations.waitForManifest(confirmations.listConfirmers(changedNodes));
+    }
+
+    private void resumeNodes(List<Node> nodes) {
+        deployment.updateManifest(draft -> nodes.forEach(node -> draft.suspendedNodes.remove(node.getName())));
+        publishFiles(
+                "Install the bundles of " + nodes.stream().map(Node::getName).collect(Collectors.joining(", "))
+                        + " once more, and start those servers");
+        List<Node> localNodes =
+                cluster.listLocalNodes().stream().filter(nodes::contains).toList();
+        localNodes.forEach(cluster::startNode);
+        cluster.waitUntilReady(localNodes);
+    }
+
+    private void publishFiles(String instruction) {
+        ScrapeTargets.writeFile(deployment);
+        if (!cluster.listLocalNodes().equals(cluster.listNodes())) {
+            progress.accept(instruction + ". They are in " + Bundle.writeBundles(deployment));
+        }
+    }
+}
