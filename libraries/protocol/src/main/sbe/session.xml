@@ -79,7 +79,7 @@
   <sbe:message name="Logout" id="135">
   </sbe:message>
   <!-- Either side sends one after 5 s without sending, and may close after 15 s without receiving. timeMs is the log
-       time as the gateway knows it, and 0 from a client. -->
+       time as the gateway knows it. From a client it is 0, or any other value to ask for a HeartbeatReply. -->
   <sbe:message name="Heartbeat" id="136">
     <field name="timeMs" id="1" type="int64"/>
     <field name="requestTimeMs" id="20" type="OptionalInt64" sinceVersion="4" description="The request time, or 0 if there is none"/>
@@ -98,6 +98,11 @@
     <field name="challenge" id="2" type="Bytes32"/>
     <field name="historyId" id="3" type="OptionalInt64" sinceVersion="2"/>
     <field name="acceptsAbsence" id="30" type="Flag" sinceVersion="4"/>
+    <field name="answersHeartbeats" id="31" type="Flag" sinceVersion="4"/>
+  </sbe:message>
+  <!-- The gateway's own and immediate answer to a Heartbeat with a timeMs other than 0, if the Hello has answersHeartbeats. -->
+  <sbe:message name="HeartbeatReply" id="159" sinceVersion="4">
+    <field name="clientTimeMs" id="1" type="int64" description="The timeMs of that Heartbeat"/>
   </sbe:message>
   <!-- lastSequence is the last executed number of the session, and timeMs the log time. Unless ACCEPTED, the
        connection closes; with STALE_CONNECTION, connectionNumber is the number to exceed. -->

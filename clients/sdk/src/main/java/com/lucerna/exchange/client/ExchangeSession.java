@@ -2,6 +2,7 @@ package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.client.connection.FrameCodecs;
 import com.lucerna.exchange.client.connection.GatewayConnector;
+import com.lucerna.exchange.client.connection.GatewayMonitor;
 import com.lucerna.exchange.client.request.PendingReads;
 import com.lucerna.exchange.client.request.RequestSender;
 import com.lucerna.exchange.client.request.SubmissionOrder;
@@ -15,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
+import com.lucerna.exchange.protocol.sbe.HeartbeatReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ListenKeyEndedDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownDecoder;
@@ -44,7 +46,6 @@ public final class ExchangeSession {
     /** Returned by {@link #submit} when it takes nothing. */
     public static final long NOT_SUBMITTED = -1;
 
-    private static final int HEARTBEAT_INTERVAL_MS = 5_000;
     private static final int IDLE_TIMEOUT_MS = 15_000;
     /** A gateway refuses a read that it has held for this long. */
     private static final int GATEWAY_READ_TIMEOUT_MS = 5_000;
@@ -53,6 +54,7 @@ public final class ExchangeSession {
 
     final SubmissionOrder submissionOrder = new SubmissionOrder();
     final SessionStreams streams;
+    final GatewayMonitor monitor;
     private final SessionGroup group;
     private final SessionOptions options;
     private final SessionListener listener;
@@ -74,16 +76,10 @@ public final class ExchangeSession {
     /** Whether this session has reported a request as unknown by itself, and has had no reply since. */
     private boolean isReplyOverdue;
 
-    private boolean isProbeSent;
-
-    /** The time at which a subscriber next reports that its probe is unanswered. */
-    private long nextCutOffMs;
+    /** The time at which a subscriber next reports that its gateway is silent. */
+    private long nextCutOffMs = Long.MIN_VALUE;
 
     private int accountId;
-    /** The time of the login or of the last heartbeat. Other frames do not count, because a flush may send none. */
-    private long lastHeartbeatMs;
-
-    private long lastReceiveMs;
     /** The later of the last reply received and the last time at which the gateway owed no reply. */
     private long silenceStartMs;
 
@@ -93,6 +89,7 @@ public final class ExchangeSession {
         this.listener = listener;
         this.codecs = group.context.codecs;
         this.connector = new GatewayConnector(new ConnectorEvents(), group.context, options);
+        this.monitor = connector.getMonitor();
         this.requests = new RequestSender(codecs, listener::onOutcomeUnknown);
         this.clock = new ExchangeClock(group);
         this.reads = new PendingReads(codecs);
@@ -333,8 +330,8 @@ public final class ExchangeSession {
         long silenceMs = group.getPreviousCycleMs() - silenceStartMs;
         if (link == null) {
             expireHeldRequests(nowMs - options.holdTimeoutMs());
-        } else if (group.getPreviousCycleMs() - lastReceiveMs > IDLE_TIMEOUT_MS) {
-            connector.replaceLink("the gateway was silent for " + (nowMs - lastReceiveMs) + " ms");
+        } else if (group.getPreviousCycleMs() - monitor.getLastReceiveMs() > IDLE_TIMEOUT_MS) {
+            connector.replaceLink("the gateway was silent for " + (nowMs - monitor.getLastReceiveMs()) + " ms");
         } else if (isAwaitingReply() && silenceMs > options.responseTimeoutMs()) {
             connector.replaceLink("the gateway was silent for " + silenceMs + " ms");
         } else {
@@ -347,15 +344,10 @@ public final class ExchangeSession {
                         nowMs - options.holdTimeoutMs(), sequence -> listener.onRefused(sequence, refusal, 0));
             }
             reportOverdueRequests(nowMs);
-            superviseReads(link, nowMs);
-            superviseSubscriptions(link, nowMs);
+            expireReads(nowMs);
+            superviseGateway(link, nowMs);
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
-            }
-            if (nowMs - lastHeartbeatMs >= HEARTBEAT_INTERVAL_MS) {
-                lastHeartbeatMs = nowMs;
-                codecs.sendHeartbeat(link);
-                scheduleFlush();
             }
         }
     }
@@ -371,50 +363,28 @@ public final class ExchangeSession {
         }
     }
 
-    /**
-     * A healthy gateway holds a read for longer than {@code responseTimeoutMs} if a follower or an archive is slow. A probe
-     * distinguishes that from a silent gateway. A resend restarts the gateway's timeout, so the total is bounded here.
-     */
-    private void superviseReads(Link link, long nowMs) {
-        if (reads.isEmpty()) {
-            return;
+    /** A resend restarts the gateway's timeout, so the total is bounded here. */
+    private void expireReads(long nowMs) {
+        if (!reads.isEmpty()) {
+            reads.listReadIds(nowMs - GATEWAY_READ_TIMEOUT_MS - options.responseTimeoutMs())
+                    .forEach(readId -> answers.refuseRead(readId, Refusal.OVERLOADED));
         }
-        if (!isProbeSent
-                && !requests.isAwaitingReply()
-                && !isReplyOverdue
-                && nowMs - silenceStartMs > options.responseTimeoutMs() / 2) {
-            sendProbe(link);
-        }
-        reads.listReadIds(nowMs - GATEWAY_READ_TIMEOUT_MS - options.responseTimeoutMs())
-                .forEach(readId -> answers.refuseRead(readId, Refusal.OVERLOADED));
     }
 
-    /**
-     * A frozen gateway sends no {@code CutOff}, so an unanswered probe counts as one. The link stays in use until another
-     * gateway accepts the login, so a gateway that is only slow causes no disconnect.
-     */
-    private void superviseSubscriptions(Link link, long nowMs) {
-        long idleMs = group.getPreviousCycleMs() - Math.max(lastReceiveMs, streams.getLastDeliveryMs());
-        if (!streams.shouldProbeIdleLink() || idleMs <= options.responseTimeoutMs() / 2) {
-            return;
+    /** The link stays in use until another gateway accepts the login, so a gateway that is only slow causes no disconnect. */
+    private void superviseGateway(Link link, long nowMs) {
+        boolean hasSubscriptions = !streams.subscriptions.isEmpty();
+        if (monitor.isHeartbeatDue(hasSubscriptions || options.cancelOnDisconnect())
+                || (isAwaitingReply() && monitor.isReplyLate(silenceStartMs))) {
+            monitor.sendHeartbeat(link, group.readClockMs());
+            scheduleFlush();
         }
-        if (!isProbeSent && !isAwaitingReply()) {
-            sendProbe(link);
-        } else if (isProbeSent && group.getPreviousCycleMs() >= nextCutOffMs) {
+        long silenceMs = monitor.getSilenceMs(group.getPreviousCycleMs());
+        connector.checkSilence(silenceMs, isAwaitingReply());
+        if (hasSubscriptions && silenceMs >= options.responseTimeoutMs() && nowMs >= nextCutOffMs) {
             nextCutOffMs = nowMs + CUT_OFF_INTERVAL_MS;
-            connector.handleCutOff();
-            // The market data connection reports the stall of its own subscriptions.
-            if (!streams.subscriptions.isEmpty()) {
-                listener.onCutOff();
-            }
+            listener.onCutOff();
         }
-    }
-
-    private void sendProbe(Link link) {
-        isProbeSent = true;
-        nextCutOffMs = group.readClockMs() + options.responseTimeoutMs();
-        reads.sendProbe(link);
-        scheduleFlush();
     }
 
     private void expireHeldRequests(long submitTimeMs) {
@@ -436,11 +406,8 @@ public final class ExchangeSession {
             return;
         }
         accountId = reply.accountId();
-        isProbeSent = false;
         isReplyOverdue = false;
-        lastReceiveMs = group.getNowMs();
-        silenceStartMs = lastReceiveMs;
-        lastHeartbeatMs = lastReceiveMs;
+        silenceStartMs = group.getNowMs();
         clock.addSample(reply.timeMs(), reply.requestTimeMs());
         requests.restartSending(reply.windowSize());
         requests.sendWaiting(link);
@@ -460,14 +427,18 @@ public final class ExchangeSession {
     }
 
     private void handleFrame(DirectBuffer buffer, int offset, int length) {
-        lastReceiveMs = group.getNowMs();
         int templateId = Messages.getTemplateId(buffer, offset);
         if (streams.handleFrame(templateId, buffer, offset, length)) {
             return;
         }
-        // A gateway that cannot hear this client still sends heartbeats and stream notices.
-        if (templateId != HeartbeatDecoder.TEMPLATE_ID) {
-            silenceStartMs = lastReceiveMs;
+        // A gateway that cannot hear this client still sends heartbeats and stream notices. It may hold a read for
+        // longer
+        // than responseTimeoutMs, if a follower or an archive is slow, but never a request.
+        boolean isReply = templateId == HeartbeatReplyDecoder.TEMPLATE_ID
+                ? !requests.isAwaitingReply() && !isReplyOverdue
+                : templateId != HeartbeatDecoder.TEMPLATE_ID;
+        if (isReply) {
+            silenceStartMs = group.getNowMs();
             isReplyOverdue = false;
         }
         switch (templateId) {
@@ -493,12 +464,8 @@ public final class ExchangeSession {
                 moveIfCutOff(unknown.isCutOff() == Flag.YES);
             }
             case ReadReplyDecoder.TEMPLATE_ID -> {
-                if (Messages.wrapDecoder(codecs.readReply, buffer, offset).readId() == PendingReads.PROBE_READ_ID) {
-                    isProbeSent = false;
-                } else {
-                    connector.handleService();
-                    answers.handleReadReply(codecs.readReply);
-                }
+                connector.handleService();
+                answers.handleReadReply(Messages.wrapDecoder(codecs.readReply, buffer, offset));
             }
             case ReadRefusedDecoder.TEMPLATE_ID -> {
                 var refused = Messages.wrapDecoder(new ReadRefusedDecoder(), buffer, offset);

@@ -18,7 +18,7 @@ public interface SessionListener extends StreamListener {
 
     /**
      * Called at each {@code CutOff} notice: the gateway reaches no operator, or a subscribed feed has stalled. The notice of a
-     * stall repeats twice a second, and so does this call while the gateway of a subscription answers no probe.
+     * stall repeats twice a second, and so does this call while the gateway of a subscription answers no heartbeat.
      * The session tries other gateways by itself, and its streams resume or report a gap.
      */
     default void onCutOff() {}

@@ -25,9 +25,6 @@ final class SessionStreams {
     private final EventBacklogs.Backlog privateFrames;
     private @Nullable ExchangeSession marketData;
 
-    /** The time at which the listener last got a private frame, which may have waited in the backlog. */
-    private long lastDeliveryMs;
-
     SessionStreams(ExchangeSession session, SessionGroup group, SessionOptions options, SessionListener listener) {
         this.session = session;
         this.group = group;
@@ -72,16 +69,6 @@ final class SessionStreams {
         failed.streams.subscriptions.rejectAll();
     }
 
-    /** If only the market data connection left a frozen gateway, cancel-on-disconnect would fire for this one. */
-    boolean shouldProbeIdleLink() {
-        return !subscriptions.isEmpty()
-                || (options.cancelOnDisconnect() && marketData != null && !marketData.streams.subscriptions.isEmpty());
-    }
-
-    long getLastDeliveryMs() {
-        return lastDeliveryMs;
-    }
-
     void resumeStreams(Link link) {
         privateFrames.discardFrames();
         subscriptions.resendAll(link);
@@ -120,7 +107,8 @@ final class SessionStreams {
     }
 
     private void deliverFrame(DirectBuffer buffer, int offset, int length) {
-        lastDeliveryMs = group.getNowMs();
+        // While a full backlog stops the reading, the gateway is not silent.
+        session.monitor.recordFrame();
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == SubscriptionReplyDecoder.TEMPLATE_ID) {
             subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));

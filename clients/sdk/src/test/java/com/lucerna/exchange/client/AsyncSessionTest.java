@@ -17,13 +17,13 @@ import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
-import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
@@ -31,7 +31,6 @@ import com.lucerna.exchange.protocol.sbe.RebalanceEncoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
@@ -423,14 +422,14 @@ final class AsyncSessionTest {
     }
 
     @Test
-    void keepsAGatewayThatAnswersProbesWhileAReadIsSlow() {
+    void keepsAGatewayThatAnswersHeartbeatsWhileAReadIsSlow() {
         ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
         var read = session.readAccount();
         advanceTime(1);
         link.takeFrames(ReadDecoder.TEMPLATE_ID);
         for (int step = 0; step < 50; step++) {
             advanceTime(100);
-            rejectReads(link);
+            link.answerHeartbeats();
         }
         assertThat(link.isOpen()).isTrue();
         assertThat(read).isNotDone();
@@ -604,7 +603,7 @@ final class AsyncSessionTest {
     private ScriptedLink answerLogin(LoginStatus status, long lastSequence) {
         advanceTime(1);
         ScriptedLink link = network.links.getLast();
-        link.deliver(new HelloEncoder(), _ -> {});
+        link.deliver(new HelloEncoder(), hello -> hello.answersHeartbeats(Flag.YES));
         link.deliver(
                 new LoginReplyEncoder(),
                 reply -> reply.status(status)
@@ -696,16 +695,6 @@ final class AsyncSessionTest {
                 new ReadReplyEncoder(),
                 reply -> reply.readId(readId).putReply(writer.getBuffer(), 0, MessageWriter.getMessageLength(page)));
         advanceTime(1);
-    }
-
-    private static void rejectReads(ScriptedLink link) {
-        var writer = new MessageWriter();
-        int length = MessageWriter.getMessageLength(
-                writer.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED));
-        for (DirectBuffer frame : link.takeFrames(ReadDecoder.TEMPLATE_ID)) {
-            long readId = Messages.wrapDecoder(new ReadDecoder(), frame, 0).readId();
-            link.deliver(new ReadReplyEncoder(), reply -> reply.readId(readId).putReply(writer.getBuffer(), 0, length));
-        }
     }
 
     /** Watches market 3 from a page at sequence 10, and returns the market data link. */

@@ -8,6 +8,8 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
@@ -109,6 +111,39 @@ final class GatewayChoiceTest {
     }
 
     @Test
+    void leavesASilentSiteWithTwoGatewaysWithinOneSecond() {
+        for (String survivor : List.of("b", "c", "a", "c", "b", "a")) {
+            delaysMsByHost.replaceAll((host, _) -> host.equals(survivor) ? 2 : 1_000_000);
+            runTraffic(900);
+
+            assertThat(getPresentHost()).isEqualTo(survivor);
+            assertThat(answeredSequences).contains(submittedCount - 5);
+            runTraffic(2_000);
+        }
+        assertThat(disconnectReasons).isEmpty();
+        assertEachRequestAnsweredOnce();
+    }
+
+    @Test
+    void movesToTheNearestGatewayAfterALoss() {
+        stoppedHosts.add("a");
+        loginLinks.getFirst().close();
+        runTraffic(100);
+        String nearHost = getPresentHost().equals("b") ? "c" : "b";
+        delaysMsByHost.replaceAll((host, _) -> host.equals(nearHost) ? 6 : 25);
+        clusterDelayMs = 1;
+        // Without requests, only the distance can cause a move.
+        for (int step = 0; step < 25_000; step++) {
+            advanceTime();
+        }
+
+        assertThat(listLoginHosts()).hasSize(3).endsWith(nearHost);
+        runTraffic(200_000);
+        assertThat(listLoginHosts()).hasSize(3);
+        assertThat(network.links).hasSizeLessThan(30);
+    }
+
+    @Test
     void opensNoProbeForAFailover() {
         for (clusterDelayMs = 600; clusterDelayMs > 10; clusterDelayMs -= 10) {
             runTraffic(10);
@@ -195,7 +230,7 @@ final class GatewayChoiceTest {
             if (stoppedHosts.contains(link.address.getHostString())) {
                 link.close();
             }
-            scheduleAction(link, 0, () -> link.deliver(new HelloEncoder(), _ -> {}));
+            scheduleAction(link, 0, () -> link.deliver(new HelloEncoder(), hello -> hello.answersHeartbeats(Flag.YES)));
         }
         openLinks.removeIf(link -> !link.isOpen());
         openLinks.forEach(this::serveLink);
@@ -223,6 +258,9 @@ final class GatewayChoiceTest {
                             reply -> reply.status(LoginStatus.ACCEPTED)
                                     .windowSize(1_000)
                                     .timeMs(nowMs)));
+        }
+        for (DirectBuffer frame : link.takeFrames(HeartbeatDecoder.TEMPLATE_ID)) {
+            scheduleAction(link, 0, () -> link.answerHeartbeat(frame));
         }
         for (DirectBuffer frame : link.takeFrames(RequestsDecoder.TEMPLATE_ID)) {
             long sequence =

@@ -4,6 +4,8 @@ import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
+import com.lucerna.exchange.protocol.sbe.HeartbeatReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
@@ -75,6 +77,19 @@ final class ScriptedNetwork implements Network {
         @Override
         public void skipFrames(int byteCount) {
             followingBytes -= byteCount;
+        }
+
+        /** Answers the flushed heartbeats at once, and returns their count. */
+        int answerHeartbeats() {
+            List<DirectBuffer> heartbeats = takeFrames(HeartbeatDecoder.TEMPLATE_ID);
+            heartbeats.forEach(this::answerHeartbeat);
+            return heartbeats.size();
+        }
+
+        void answerHeartbeat(DirectBuffer heartbeat) {
+            long timeMs =
+                    Messages.wrapDecoder(new HeartbeatDecoder(), heartbeat, 0).timeMs();
+            deliver(new HeartbeatReplyEncoder(), reply -> reply.clientTimeMs(timeMs));
         }
 
         /** Returns and forgets the flushed frames of one kind. */

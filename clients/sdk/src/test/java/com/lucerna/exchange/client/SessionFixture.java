@@ -4,6 +4,7 @@ import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
@@ -66,7 +67,7 @@ final class SessionFixture implements SessionListener {
     }
 
     ScriptedLink answerLogin(ScriptedLink link, LoginStatus status) {
-        link.deliver(new HelloEncoder(), _ -> {});
+        link.deliver(new HelloEncoder(), hello -> hello.answersHeartbeats(Flag.YES));
         link.deliver(
                 new LoginReplyEncoder(),
                 reply -> reply.status(status).windowSize(1).timeMs(nowMs));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
-import com.lucerna.exchange.client.request.PendingReads;
 import com.lucerna.exchange.client.stream.StreamListener;
 import com.lucerna.exchange.client.stream.Subscription;
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -16,10 +15,7 @@ import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
-import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
-import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
@@ -275,20 +271,14 @@ final class SubscriptionTest {
 
     @ParameterizedTest(name = "pauseMs={0}")
     @ValueSource(ints = {0, 5_000})
-    void subscriberKeepsAGatewayThatAnswersProbes(int pauseMs) {
+    void subscriberKeepsAGatewayThatAnswersHeartbeats(int pauseMs) {
         session.subscribe(FeedKind.ACCOUNT, 0, 0);
         deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
-        var writer = new MessageWriter();
-        int errorLength = MessageWriter.getMessageLength(
-                writer.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED));
-        for (int probeIndex = 0; probeIndex < 20; probeIndex++) {
+        for (int heartbeatIndex = 0; heartbeatIndex < 20; heartbeatIndex++) {
             fixture.advanceTime(2_900);
-            assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(1);
             fixture.pauseThread(pauseMs);
             fixture.advanceTime(1);
-            link.deliver(
-                    new ReadReplyEncoder(),
-                    reply -> reply.readId(PendingReads.PROBE_READ_ID).putReply(writer.getBuffer(), 0, errorLength));
+            assertThat(link.answerHeartbeats()).isPositive();
         }
 
         assertThat(fixture.notifications).containsExactly("accepted", "event 5");
@@ -297,7 +287,7 @@ final class SubscriptionTest {
 
     @ParameterizedTest(name = "isRead={0}")
     @ValueSource(booleans = {true, false})
-    void requestDoesNotRestartTheTimeoutOfAProbe(boolean isRead) {
+    void requestDoesNotRestartTheTimeoutOfAHeartbeat(boolean isRead) {
         session.subscribe(FeedKind.ACCOUNT, 0, 0);
         deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
         fixture.advanceTime(2_700);
@@ -333,12 +323,14 @@ final class SubscriptionTest {
     }
 
     @Test
-    void orderConnectionSendsNoProbeAfterTheLastMarketSubscription() {
-        subscribeToMarket();
-        session.unsubscribe(FeedKind.MARKET, 1);
+    void idleSessionWithCancelOnDisconnectLeavesASilentGatewayWithinItsLease() {
         fixture.advanceTime(3_300);
+        fixture.answerLogin(LoginStatus.ACCEPTED);
 
-        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(link.isOpen()).isFalse();
+        assertThat(session.getGatewayIndex()).isEqualTo(1);
+        assertThat(fixture.notifications).isEmpty();
+        assertThat(fixture.disconnectReasons).isEmpty();
     }
 
     @Test

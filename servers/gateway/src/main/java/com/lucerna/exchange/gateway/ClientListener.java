@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AbsenceDecoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
+import com.lucerna.exchange.protocol.sbe.HeartbeatReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
@@ -57,6 +58,8 @@ final class ClientListener implements LinkListener {
     private final Services services;
     private final LoginDecoder loginDecoder = new LoginDecoder();
     private final RequestsDecoder requestsDecoder = new RequestsDecoder();
+    private final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
+    private final HeartbeatReplyEncoder heartbeatReplyEncoder = new HeartbeatReplyEncoder();
     private final ReadDecoder readDecoder = new ReadDecoder();
     private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
     private final UnsubscribeDecoder unsubscribeDecoder = new UnsubscribeDecoder();
@@ -151,6 +154,13 @@ final class ClientListener implements LinkListener {
         }
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
+            long timeMs = wrapDecoder(heartbeatDecoder, buffer, offset).timeMs();
+            if (timeMs != 0 && client.isLoggedIn()) {
+                parts.output()
+                        .send(
+                                client,
+                                parts.output().begin(heartbeatReplyEncoder).clientTimeMs(timeMs));
+            }
             return;
         }
         if (!client.isFrameExpected(templateId)) {

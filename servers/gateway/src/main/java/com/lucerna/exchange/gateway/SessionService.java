@@ -94,6 +94,7 @@ final class SessionService {
                                 .gatewayIndex(gateway.getIndex())
                                 .historyId(gateway.getHistory().historyId())
                                 .acceptsAbsence(Flag.YES)
+                                .answersHeartbeats(Flag.YES)
                                 .putChallenge(challenge, 0, challenge.length));
     }
 

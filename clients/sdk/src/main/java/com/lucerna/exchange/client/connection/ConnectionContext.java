@@ -16,6 +16,9 @@ public final class ConnectionContext {
     /** When each gateway last sent a {@code Hello} to a session of this thread. */
     final Map<InetSocketAddress, Long> lastHelloMsByAddress = new HashMap<>();
 
+    /** The shortest round trip that a session of this thread has had to each gateway. */
+    final Map<InetSocketAddress, Long> minRoundTripMsByAddress = new HashMap<>();
+
     final Network network;
     final EpochClock epochClock;
     final RandomGenerator random;

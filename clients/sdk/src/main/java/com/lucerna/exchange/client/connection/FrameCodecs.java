@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
+import com.lucerna.exchange.protocol.sbe.HeartbeatReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
@@ -18,23 +19,22 @@ public final class FrameCodecs {
     public final MessageWriter writer = new MessageWriter();
     public final RequestsEncoder requests = new RequestsEncoder();
     public final ReadEncoder read = new ReadEncoder();
-    private final UnsafeBuffer heartbeat = encodeHeartbeat();
+    private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     public final ResultDecoder result = new ResultDecoder();
     public final RefusedDecoder refused = new RefusedDecoder();
     public final ReadReplyDecoder readReply = new ReadReplyDecoder();
     public final HeartbeatDecoder gatewayHeartbeat = new HeartbeatDecoder();
+    final HeartbeatReplyDecoder heartbeatReply = new HeartbeatReplyDecoder();
     public final UnsafeBuffer replyView = new UnsafeBuffer();
 
-    public void sendHeartbeat(Link link) {
-        link.send(heartbeat, 0, heartbeat.capacity());
-    }
-
     /** Omits the fields that only a gateway sets, because a gateway of an earlier release would refuse them. */
-    private UnsafeBuffer encodeHeartbeat() {
-        int length = MessageWriter.getMessageLength(writer.begin(new HeartbeatEncoder()));
-        var message = new UnsafeBuffer(new byte[length]);
-        message.putBytes(0, writer.getBuffer(), 0, length);
-        return new UnsafeBuffer(message, 0, MessageVersions.downgradeMessage(message, 0, length, /* version= */ 1));
+    void sendHeartbeat(Link link, long timeMs) {
+        int length = MessageWriter.getMessageLength(
+                writer.begin(heartbeat).timeMs(timeMs).requestTimeMs(0));
+        link.send(
+                writer.getBuffer(),
+                0,
+                MessageVersions.downgradeMessage(heartbeat.buffer(), 0, length, /* version= */ 1));
     }
 
     /** Sends the message that {@code encoder} wrote through {@link #writer}. */

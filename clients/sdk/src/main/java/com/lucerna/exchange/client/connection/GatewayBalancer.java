@@ -6,7 +6,7 @@ import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a connected session should move: away from a slow gateway, or back to its preferred one. It probes the
+ * Decides when a connected session should move: away from a slow or distant gateway, or back to its preferred one. It probes the
  * present gateway and the target at the same time, so a slow cluster or a slow client moves nothing. Indexes refer to
  * the session's own order of the gateways.
  */
@@ -24,6 +24,12 @@ final class GatewayBalancer {
     /** Spreads the handshakes of the sessions that one failure displaced. */
     private static final int RETURN_SPREAD_MS = 90_000;
 
+    /** A gateway within this round trip is in the client's site, or as good as there. */
+    private static final int MAX_NEAR_ROUND_TRIP_MS = 5;
+
+    /** A longer round trip is a stall, because no distance explains it. */
+    private static final int MAX_ROUND_TRIP_MS = 500;
+
     private record Comparison(GatewayProbe present, GatewayProbe target, int targetIndex, boolean isReturn) {}
 
     private final ConnectionContext context;
@@ -35,11 +41,15 @@ final class GatewayBalancer {
     private int lastTargetIndex;
     private int probeIntervalMs = MIN_PROBE_INTERVAL_MS;
     private long nextProbeMs = Long.MIN_VALUE;
+    private long holdEndMs = Long.MIN_VALUE;
     private long nextReturnMs;
     /** The consecutive comparisons in which the present gateway was much slower than {@link #lastTargetIndex}. */
     private int slowVerdictCount;
 
     private long nextConfirmationMs;
+
+    /** The comparisons that the distance of the present gateway may still cause. */
+    private int distanceComparisonCount;
 
     GatewayBalancer(ConnectionContext context, ConnectionOptions options, List<InetSocketAddress> gateways) {
         this.context = context;
@@ -51,13 +61,37 @@ final class GatewayBalancer {
 
     void handleLogin(int index) {
         presentIndex = index;
+        distanceComparisonCount = gateways.size() - 1;
         nextReturnMs = context.getNowMs() + returnDelayMs;
+    }
+
+    /** Compares a distant gateway once with each of the others. A session's first sample may be that of a busy thread. */
+    void recordRoundTrip(long roundTripMs) {
+        InetSocketAddress address = gateways.get(presentIndex);
+        boolean hasEarlierSample = context.minRoundTripMsByAddress.containsKey(address);
+        if (context.minRoundTripMsByAddress.merge(address, roundTripMs, Math::min) > MAX_NEAR_ROUND_TRIP_MS
+                && roundTripMs < MAX_ROUND_TRIP_MS
+                && hasEarlierSample
+                && distanceComparisonCount > 0
+                && canStartComparison()) {
+            distanceComparisonCount--;
+            handleSlowness();
+        }
+    }
+
+    /** Returns whether the session has just left a slow gateway, so that delays may be its own. */
+    boolean isHolding() {
+        return context.getNowMs() < holdEndMs;
+    }
+
+    private boolean canStartComparison() {
+        return comparison == null && slowVerdictCount == 0 && context.getNowMs() >= nextProbeMs;
     }
 
     /** Compares the present gateway with the next one on another host. While slowness lasts, the interval between probes doubles. */
     void handleSlowness() {
         long nowMs = context.getNowMs();
-        if (comparison != null || slowVerdictCount > 0 || nowMs < nextProbeMs) {
+        if (!canStartComparison()) {
             return;
         }
         probeIntervalMs = nowMs > nextProbeMs + probeIntervalMs + MIN_PROBE_INTERVAL_MS
@@ -109,7 +143,8 @@ final class GatewayBalancer {
             nextConfirmationMs = context.getNowMs() + CONFIRMATION_INTERVAL_MS;
             if (++slowVerdictCount == CONFIRMATION_COUNT) {
                 slowVerdictCount = 0;
-                nextProbeMs = context.getNowMs() + HOLD_AFTER_MOVE_MS;
+                holdEndMs = context.getNowMs() + HOLD_AFTER_MOVE_MS;
+                nextProbeMs = holdEndMs;
                 return running.targetIndex;
             }
         } else if (present.isAnswered() && target.isAnswered()) {

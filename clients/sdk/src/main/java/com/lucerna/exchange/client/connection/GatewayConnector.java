@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
 import com.lucerna.exchange.protocol.sbe.CutOffDecoder;
 import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HeartbeatReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.HelloDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
@@ -75,6 +76,7 @@ public final class GatewayConnector implements LinkListener {
     private final List<Integer> gatewayOrder;
 
     private final GatewayBalancer balancer;
+    private final GatewayMonitor monitor;
     private final ParallelAttempts parallelAttempts;
     private final SlownessDetector slownessDetector = new SlownessDetector();
 
@@ -82,6 +84,7 @@ public final class GatewayConnector implements LinkListener {
     private @Nullable Link established;
     private boolean isConnecting;
     private boolean isLoginSent;
+    private boolean isCandidateAnswering;
     private int orderIndex;
     private int preferredIndex;
     private int failureCount;
@@ -117,6 +120,7 @@ public final class GatewayConnector implements LinkListener {
         Collections.shuffle(gatewayOrder.subList(1, gatewayOrder.size()), context.random);
         orderIndex = gatewayOrder.size() - 1;
         establishedAddress = getAddress(establishedIndex);
+        monitor = new GatewayMonitor(context);
         parallelAttempts = new ParallelAttempts(gatewayOrder.size());
         balancer = new GatewayBalancer(
                 context,
@@ -184,6 +188,14 @@ public final class GatewayConnector implements LinkListener {
         if (context.unavailableGateways.tryStartSearch(getAddress(targetIndex), context.getNowMs())) {
             isSearching = true;
             moveTo(targetIndex);
+        }
+    }
+
+    /** A frozen or lost gateway sends no {@code CutOff}, so {@code silenceMs} after a heartbeat can count as one. */
+    public void checkSilence(long silenceMs, boolean isAwaitingReply) {
+        if (silenceMs >= options.responseTimeoutMs()
+                || (isAwaitingReply && silenceMs >= monitor.getAnswerTimeoutMs() && !balancer.isHolding())) {
+            handleCutOff();
         }
     }
 
@@ -265,6 +277,10 @@ public final class GatewayConnector implements LinkListener {
         return established;
     }
 
+    public GatewayMonitor getMonitor() {
+        return monitor;
+    }
+
     public boolean isHistoryReplaced() {
         return isHistoryReplaced;
     }
@@ -294,7 +310,7 @@ public final class GatewayConnector implements LinkListener {
     /** A gateway that greets other sessions is busy and not silent, and further handshakes would add to a login storm. */
     private void startParallelAttemptIfDue(long nowMs) {
         Long lastHelloMs = context.lastHelloMsByAddress.get(getAddress(orderIndex));
-        if (lastHelloMs != null && nowMs - lastHelloMs < options.responseTimeoutMs() / 2) {
+        if (lastHelloMs != null && nowMs - lastHelloMs < getParallelDelayMs()) {
             return;
         }
         int index = parallelAttempts.pollDueIndex(
@@ -369,7 +385,12 @@ public final class GatewayConnector implements LinkListener {
         long nowMs = context.getNowMs();
         candidate = link;
         deadlineMs = nowMs + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
-        parallelAttempts.restartAfter(orderIndex, (options.responseTimeoutMs() / 2L) << replacementCount, nowMs);
+        parallelAttempts.restartAfter(orderIndex, getParallelDelayMs() << replacementCount, nowMs);
+    }
+
+    /** A search may follow the loss of a site, which takes the next gateway too. */
+    private long getParallelDelayMs() {
+        return options.responseTimeoutMs() / (isSearching ? 8 : 2);
     }
 
     private void failAttempt(String reason) {
@@ -423,11 +444,8 @@ public final class GatewayConnector implements LinkListener {
         if (link != established) {
             adoptParallelAttempt(link);
         }
-        if (link == established && Messages.getTemplateId(buffer, offset) == CutOffDecoder.TEMPLATE_ID) {
-            handleCutOff();
-            session.reportCutOff();
-        } else if (link == established) {
-            session.handleFrame(buffer, offset, length);
+        if (link == established) {
+            handleEstablishedFrame(buffer, offset, length);
         } else if (link == candidate) {
             switch (Messages.getTemplateId(buffer, offset)) {
                 case HelloDecoder.TEMPLATE_ID ->
@@ -441,6 +459,24 @@ public final class GatewayConnector implements LinkListener {
         } else {
             context.logouts.handleFrame(link, buffer, offset);
         }
+    }
+
+    private void handleEstablishedFrame(DirectBuffer buffer, int offset, int length) {
+        monitor.recordFrame();
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == CutOffDecoder.TEMPLATE_ID) {
+            handleCutOff();
+            session.reportCutOff();
+            return;
+        }
+        if (templateId == HeartbeatReplyDecoder.TEMPLATE_ID) {
+            long roundTripMs = monitor.recordReply(Messages.wrapDecoder(context.codecs.heartbeatReply, buffer, offset)
+                    .clientTimeMs());
+            if (!isConnecting) {
+                balancer.recordRoundTrip(roundTripMs);
+            }
+        }
+        session.handleFrame(buffer, offset, length);
     }
 
     @Override
@@ -469,6 +505,7 @@ public final class GatewayConnector implements LinkListener {
             return;
         }
         historyId = hello.historyId();
+        isCandidateAnswering = hello.answersHeartbeats() == Flag.YES;
         connectionNumber = session.hasLoggedIn()
                 ? connectionNumber + 1
                 : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(context.epochClock.time()));
@@ -518,6 +555,7 @@ public final class GatewayConnector implements LinkListener {
                 establishedIndex = orderIndex;
                 establishedAddress = getAddress(orderIndex);
                 handleService();
+                monitor.handleLogin(isCandidateAnswering);
                 balancer.handleLogin(orderIndex);
                 session.handleLogin(link, reply);
             }

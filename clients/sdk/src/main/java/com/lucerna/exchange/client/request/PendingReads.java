@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The unanswered reads of a session, kept for resending. */
 public final class PendingReads {
-    /** The ids of other reads start at 1. */
-    public static final long PROBE_READ_ID = 0;
-
     private record PendingRead(DirectBuffer query, long submitTimeMs) {}
 
     private final Map<Long, PendingRead> reads = new LinkedHashMap<>();
@@ -33,11 +30,6 @@ public final class PendingReads {
 
     public void resendAll(Link link) {
         reads.forEach((readId, read) -> sendRead(link, readId, read.query()));
-    }
-
-    /** Sends a read with an empty query, which the gateway answers by itself and at once. */
-    public void sendProbe(Link link) {
-        sendRead(link, PROBE_READ_ID, new UnsafeBuffer(new byte[0]));
     }
 
     private void sendRead(Link link, long readId, DirectBuffer query) {

@@ -47,6 +47,7 @@ public record ServingStatus(
                 .nextGeneration(nextGeneration)
                 .rulesVersion(0)
                 .probeId(0)
+                .roundTripNs(0)
                 .isElected(Flag.NO);
     }
 }

@@ -1,0 +1,86 @@
+package com.lucerna.exchange.client.connection;
+
+import com.lucerna.exchange.transport.Link;
+
+/**
+ * Sends a connection's heartbeats, and detects a silent gateway. The gateway answers a heartbeat by itself, so a slow cluster
+ * or a failover does not look like a lost gateway. A gateway of an earlier release answers none, and is never suspected here.
+ */
+public final class GatewayMonitor {
+    private static final int MAX_INTERVAL_MS = 5_000;
+
+    /** Exceeds the interval of a quiet stream's heartbeats. */
+    private static final int WATCHED_SILENCE_MS = 1_200;
+
+    private static final int MIN_REPLY_SILENCE_MS = 200;
+    private static final int MIN_ANSWER_TIMEOUT_MS = 300;
+
+    private final ConnectionContext context;
+    private boolean isAnswering;
+    private long loginMs;
+    private long lastHeartbeatMs;
+    private long lastReceiveMs;
+    private boolean isWaiting;
+    private long waitStartMs;
+    private long roundTripMs;
+
+    GatewayMonitor(ConnectionContext context) {
+        this.context = context;
+    }
+
+    void handleLogin(boolean answersHeartbeats) {
+        isAnswering = answersHeartbeats;
+        loginMs = context.getNowMs();
+        lastHeartbeatMs = loginMs;
+        roundTripMs = 0;
+        recordFrame();
+    }
+
+    public void recordFrame() {
+        lastReceiveMs = context.getNowMs();
+        isWaiting = false;
+    }
+
+    /** Returns the round trip of the heartbeat that carried {@code clientTimeMs}. */
+    long recordReply(long clientTimeMs) {
+        roundTripMs = Math.max(0, context.getNowMs() - loginMs - clientTimeMs);
+        return roundTripMs;
+    }
+
+    public long getLastReceiveMs() {
+        return lastReceiveMs;
+    }
+
+    /** Returns whether a heartbeat is due, which it is sooner on a connection whose silence must be noticed within seconds. */
+    public boolean isHeartbeatDue(boolean isWatched) {
+        long nowMs = context.getNowMs();
+        return nowMs - lastHeartbeatMs >= MAX_INTERVAL_MS
+                || (isWatched && isAnswering && !isWaiting && nowMs - lastReceiveMs >= WATCHED_SILENCE_MS);
+    }
+
+    /** Returns whether a heartbeat is due for a reply that is owed since {@code owedSinceMs}. The intervals double. */
+    public boolean isReplyLate(long owedSinceMs) {
+        long startMs = Math.max(owedSinceMs, lastHeartbeatMs);
+        return isAnswering && context.getNowMs() - startMs >= Math.max(MIN_REPLY_SILENCE_MS, startMs - owedSinceMs);
+    }
+
+    /** {@code clockMs} is the time at which the heartbeat leaves, which a pause can put long after the start of the duty cycle. */
+    public void sendHeartbeat(Link link, long clockMs) {
+        lastHeartbeatMs = context.getNowMs();
+        if (isAnswering && !isWaiting) {
+            isWaiting = true;
+            waitStartMs = clockMs;
+        }
+        context.codecs.sendHeartbeat(link, isAnswering ? clockMs - loginMs : 0);
+    }
+
+    /** Returns for how long, up to {@code pollTimeMs}, no frame has followed a heartbeat. */
+    public long getSilenceMs(long pollTimeMs) {
+        return isWaiting ? pollTimeMs - waitStartMs : 0;
+    }
+
+    /** Returns the silence after which a session that awaits a reply looks for another gateway. */
+    long getAnswerTimeoutMs() {
+        return MIN_ANSWER_TIMEOUT_MS + 2 * roundTripMs;
+    }
+}
