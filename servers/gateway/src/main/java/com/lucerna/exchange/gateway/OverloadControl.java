@@ -9,14 +9,18 @@ import com.lucerna.exchange.protocol.Limits;
 /**
  * Keeps the queue of unanswered requests short while more arrive than the cluster executes (journal/overload.md).
  *
- * <p>Overload starts when that queue stays above its limit and keeps growing although results arrive. A failover or a stall
- * does not qualify, because it has no results and its backlog then shrinks. During overload, the accounts with the most
- * requests in the queue are refused first.
+ * <p>Overload starts when that queue is above its limit, and grows or stays there although results arrive at their usual rate.
+ * The intervals of a failover, a stall or a slowdown lack that rate, so they do not count. During overload, the accounts with
+ * the most requests in the queue are refused first.
  */
 final class OverloadControl {
     private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(25);
     private static final long MAX_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final int GROWTH_INTERVAL_COUNT = 3;
+    /** The time that the cluster has to execute the backlog of a stall. */
+    private static final long MAX_BACKLOG_NS = MILLISECONDS.toNanos(700);
+    /** Results that arrive below this share of the previous second's request rate show a slowdown. */
+    private static final double MIN_RESULT_RATE_RATIO = 0.75;
     /** Overload ends after this time without a refusal. */
     private static final long RECOVERY_TIME_NS = MILLISECONDS.toNanos(100);
     /** The requests that may wait in the whole cluster: about 10 ms of the engine's time. */
@@ -26,10 +30,7 @@ final class OverloadControl {
     /** An account may hold this multiple of the queue's free space. */
     private static final int FREE_SPACE_FACTOR = 4;
 
-    private static final long LATENCY_WINDOW_NS = SECONDS.toNanos(1);
-
-    private static final long MAX_BASE_LATENCY_NS = MILLISECONDS.toNanos(250);
-
+    private final LatencyRange normalLatency;
     private long unansweredCount;
     private long queueLimit = CLUSTER_QUEUE_LIMIT;
     private boolean isOverloaded;
@@ -39,20 +40,14 @@ final class OverloadControl {
     private long intervalStartNs;
     private long minUnansweredCount;
     private long previousMinUnansweredCount;
-    private boolean hasResults;
     private long answeredCount;
     private long answersPerSecond;
     private int growthCount;
-
-    private long latencyWindowStartNs;
-    private long maxLatencyNs;
-    private long previousMaxLatencyNs;
-    /** The latency that is normal here, jitter included: the lower of the peaks of two seconds without overload. */
-    private long baseLatencyNs;
+    private long backlogNs;
 
     OverloadControl(long nowNs) {
         intervalStartNs = nowNs;
-        latencyWindowStartNs = nowNs;
+        normalLatency = new LatencyRange(nowNs);
     }
 
     void addUnanswered(int requestCount) {
@@ -62,8 +57,7 @@ final class OverloadControl {
     }
 
     void recordLatency(long latencyNs) {
-        hasResults = true;
-        maxLatencyNs = Math.max(maxLatencyNs, latencyNs);
+        normalLatency.recordLatency(latencyNs);
     }
 
     /** Returns whether to refuse the new orders of an account that has {@code accountUnansweredCount} requests waiting. */
@@ -78,7 +72,8 @@ final class OverloadControl {
     }
 
     void pollTimers(long nowNs, ClusterLoad load, long shardRequestsPerSecond) {
-        if (nowNs - intervalStartNs < intervalNs) {
+        long elapsedNs = nowNs - intervalStartNs;
+        if (elapsedNs < intervalNs) {
             return;
         }
         // An interval lasts as long as a full queue, because a shorter one would take network jitter for growth.
@@ -86,36 +81,35 @@ final class OverloadControl {
                 SECONDS.toNanos(CLUSTER_QUEUE_LIMIT) / Math.max(1, load.requestsPerSecond()),
                 MIN_INTERVAL_NS,
                 MAX_INTERVAL_NS);
+        long resultsPerSecond = SECONDS.toNanos(answeredCount) / elapsedNs;
+        answersPerSecond = (answersPerSecond + resultsPerSecond) / 2;
+        normalLatency.pollTimers(nowNs, isOverloaded);
         // shardRequestsPerSecond is up to 2 s old, and a session that moves here can multiply it at once.
-        answersPerSecond = (answersPerSecond + SECONDS.toNanos(answeredCount) / (nowNs - intervalStartNs)) / 2;
-        answeredCount = 0;
-        updateLimit(
-                nowNs,
-                load,
-                isOverloaded ? shardRequestsPerSecond : Math.max(shardRequestsPerSecond, answersPerSecond));
-        boolean isGrowing = hasResults && minUnansweredCount > Math.max(queueLimit, previousMinUnansweredCount);
-        growthCount = isGrowing ? growthCount + 1 : 0;
-        isOverloaded =
-                growthCount >= GROWTH_INTERVAL_COUNT || (isOverloaded && nowNs - lastRefusalNs < RECOVERY_TIME_NS);
+        long requestsPerSecond = Math.max(shardRequestsPerSecond, answersPerSecond);
+        queueLimit = computeLimit(load, isOverloaded ? shardRequestsPerSecond : requestsPerSecond);
+        boolean isAtUsualRate = resultsPerSecond > MIN_RESULT_RATE_RATIO * shardRequestsPerSecond;
+        boolean isGrowing = minUnansweredCount > Math.max(queueLimit, previousMinUnansweredCount);
+        growthCount = isAtUsualRate && isGrowing ? growthCount + 1 : 0;
+        backlogNs = minUnansweredCount <= queueLimit ? 0 : backlogNs + (isAtUsualRate ? elapsedNs : 0);
+        isOverloaded = growthCount >= GROWTH_INTERVAL_COUNT
+                || backlogNs > MAX_BACKLOG_NS
+                || (isOverloaded && nowNs - lastRefusalNs < RECOVERY_TIME_NS);
         intervalStartNs = nowNs;
         previousMinUnansweredCount = minUnansweredCount;
         minUnansweredCount = unansweredCount;
-        hasResults = false;
+        answeredCount = 0;
     }
 
-    /** The limit is this shard's share of the cluster's, plus the requests that are in flight at a normal latency. */
-    private void updateLimit(long nowNs, ClusterLoad load, long shardRequestsPerSecond) {
-        if (nowNs - latencyWindowStartNs >= LATENCY_WINDOW_NS) {
-            long peakNs = Math.min(maxLatencyNs, isOverloaded ? baseLatencyNs : MAX_BASE_LATENCY_NS);
-            baseLatencyNs = Math.min(peakNs, previousMaxLatencyNs);
-            previousMaxLatencyNs = peakNs;
-            maxLatencyNs = 0;
-            latencyWindowStartNs = nowNs;
-        }
+    /**
+     * Returns this shard's share of the cluster's limit, plus the requests that are in flight at a normal latency. Under overload
+     * that allows for no jitter, because every admitted request would wait for as long.
+     */
+    private long computeLimit(ClusterLoad load, long shardRequestsPerSecond) {
         long shareByRate = CLUSTER_QUEUE_LIMIT
                 * shardRequestsPerSecond
                 / Math.max(shardRequestsPerSecond + 1, load.requestsPerSecond());
         long share = Math.max(shareByRate, CLUSTER_QUEUE_LIMIT / Math.max(1, load.shardCount()));
-        queueLimit = Math.max(MIN_QUEUE_LIMIT, share) + shardRequestsPerSecond * baseLatencyNs / SECONDS.toNanos(1);
+        long latencyNs = isOverloaded ? 2 * normalLatency.getMinNs() : normalLatency.getMaxNs();
+        return Math.max(MIN_QUEUE_LIMIT, share) + shardRequestsPerSecond * latencyNs / SECONDS.toNanos(1);
     }
 }

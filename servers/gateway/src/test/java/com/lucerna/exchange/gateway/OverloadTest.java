@@ -82,13 +82,38 @@ class OverloadTest {
                 .broadcast(TestMessages.encode(
                         new ClusterLoadEncoder(),
                         load -> load.requestsPerSecond(200_000).shardCount(8)));
-        runFor(200, 25, CAPACITY_PER_MS);
-        runFor(250, 25, 2);
+        runFor(2_000, 25, CAPACITY_PER_MS);
+        runFor(480, 25, 2);
         runFor(300, 25, CAPACITY_PER_MS);
         assertThat(refusedCounts).isEmpty();
 
-        runFor(480, 25, 2);
-        assertThat(refusedCounts).containsKey(heavy);
+        runFor(560, 25, 2);
+        assertThat(refusedCounts).as("refusals beyond max_queue_delay_ms").containsKey(heavy);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 450})
+    void queueIsShortOneSecondAfterAStallNearTheCapacity(int stallMs) {
+        runFor(1_000, 27, 30);
+        runFor(stallMs, 27, 0);
+        assertThat(refusedCounts).isEmpty();
+        runFor(1_000, 27, 30);
+
+        assertThat(backlog).as("the shard's share of the cluster's limit").hasSizeLessThan(4_096);
+    }
+
+    @Test
+    void earlierJitterDoesNotLengthenTheQueueOfAnOverload() {
+        for (int second = 0; second < 3; second++) {
+            runFor(150, 20, 0);
+            runFor(850, 20, 30);
+        }
+        runFor(1_500, 40, 30);
+        maxLatencyMs = 0;
+
+        runFor(1_000, 40, 30);
+
+        assertThat(maxLatencyMs).isLessThan(80);
     }
 
     @Test

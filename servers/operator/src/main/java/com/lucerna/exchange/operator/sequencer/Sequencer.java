@@ -310,19 +310,16 @@ public final class Sequencer {
                 : 0;
     }
 
-    /** Returns what gateways may admit, from the backlog, the progress of verification, the space in the log and the state's memory. */
+    /** Returns what gateways may admit while a resource is short. They handle an excess of requests themselves. */
     public Admission getAdmission(long nowNs) {
         if (!isAccepting) {
             return Admission.ALL;
         }
         LogSpace space = logSpace.getLimitingSpace();
-        long backlogBytes = appender.getOutstandingBytes() + inputs.getQueuedBytes();
-        if (backlogBytes >= settings.maxUnverifiedBytes() || isLogStalled(nowNs) || space.isClosedToRequests()) {
+        if (isInputQueueFull() || isLogStalled(nowNs) || space.isClosedToRequests()) {
             return Admission.NONE;
         }
-        return backlogBytes >= settings.maxUnverifiedBytes() / 4
-                        || space.isClosedToNewOrders()
-                        || memory.isClosedToNewOrders()
+        return space.isClosedToNewOrders() || memory.isClosedToNewOrders()
                 ? Admission.RISK_REDUCING_ONLY
                 : Admission.ALL;
     }

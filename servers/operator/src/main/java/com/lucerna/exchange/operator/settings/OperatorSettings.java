@@ -10,7 +10,7 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param feedHistoryBytes the market events kept for resuming subscribers; account events and fills get as much again
  * @param maxReplayRecordCount about the longest replay that is sent at once; a longer one is paced, or for an account or the fills answered with a gap
  * @param maxBatchBytes the input bytes after which a log entry is closed
- * @param maxUnverifiedBytes the input backlog at which all requests are refused; at a quarter, new orders are
+ * @param maxUnverifiedBytes the limit on unverified entries, and on the inputs that await an entry; beyond both, all requests are refused
  * @param maxLinkQueueBytes the unsent bytes at which a link is closed
  * @param importWindowBytes the entry bytes in transit from the source cluster
  * @param catchUpReplayBytes the entry bytes that an operator replays rather than load a snapshot; at least half a snapshot

@@ -64,7 +64,7 @@ public record TradingStatus(State state, String reason) {
         return admission == Admission.RISK_REDUCING_ONLY && status.state != State.STOPPED
                 ? new TradingStatus(
                         State.RESTRICTED,
-                        "The leader accepts only requests that reduce risk: it is overloaded, or its log or its memory is nearly full.")
+                        "The leader accepts only requests that reduce risk: its log or its memory is nearly full.")
                 : status;
     }
 
