@@ -17,7 +17,6 @@ function createClient(account, gatewayIndex) {
     apiKey: account.web_key,
     secret: account.secret,
     enableRateLimit: false,
-    options: { fetchCurrencies: false },
   });
   client.urls.api = JSON.parse(JSON.stringify(client.urls.api).replace(/(https|wss):\/\/[^/"]+/g, `$1://${host}`));
   clients.push(client);
@@ -127,6 +126,35 @@ test("executes an order once that is retried at either gateway, and shows its fi
   );
   await maker.cancelAllOrders(SYMBOL);
   assert.deepEqual(await listOpenPrices(maker), []);
+});
+
+test("reads and watches candles, prices and the exchange's terms", async () => {
+  await deployment.run("price", "BTCUSDT", 100, "--key", oracle.key);
+  assert.equal((await maker.fetchStatus()).status, "ok");
+  assert.deepEqual(Object.keys(await maker.fetchCurrencies()), ["USDT"]);
+  assert.equal((await maker.fetchFundingIntervals())[SYMBOL].interval, "1h");
+  for (const [method, close] of Object.entries({ OHLCV: 100, MarkOHLCV: 100, IndexOHLCV: 100, PremiumIndexOHLCV: 0 })) {
+    assert.equal((await maker[`fetch${method}`](SYMBOL)).at(-1)[4], close, method);
+  }
+  assert.equal((await maker.fetchOpenInterestHistory(SYMBOL))[0].openInterestAmount, 0);
+  assert.equal((await maker.watchOHLCV(SYMBOL)).at(-1)[4], 100);
+  assert.equal((await maker.watchOHLCVForSymbols([[SYMBOL, "1h"]]))[SYMBOL]["1h"].at(-1)[4], 100);
+  assert.equal((await maker.watchMarkPrices())[SYMBOL].markPrice, 100);
+  assert.equal((await maker.watchTickers())[SYMBOL].last, 100);
+});
+
+test("amends a batch, in which each item has its own outcome", async () => {
+  const { id } = await maker.createOrder(SYMBOL, "limit", "buy", 1, 90);
+  const terms = { symbol: SYMBOL, type: "limit", side: "buy", amount: 1 };
+  const replies = await maker.editOrders([
+    { ...terms, id, price: 91 },
+    { ...terms, id: "999999", price: 92 },
+    { ...terms, id, price: 93 },
+  ]);
+  assert.deepEqual(replies.map(({ info }) => Number(info.price ?? info.code)).sort(), [-2013, 91, 93]);
+  assert.equal((await makerElsewhere.fetchOpenOrder(id, SYMBOL)).price, 93);
+  await maker.cancelOrder(id, SYMBOL);
+  await assert.rejects(makerElsewhere.fetchOpenOrder(id, SYMBOL), ccxt.OrderNotFound);
 });
 
 test("enters orders over WebSocket", async () => {

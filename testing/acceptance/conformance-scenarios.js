@@ -73,6 +73,12 @@ before(async () => {
     individualSymbolMiniTickerStream: { symbol },
     individualSymbolTickerStreams: { symbol },
     markPriceStream: { symbol },
+    markPriceStreamForAllMarket: {},
+    allMarketMiniTickersStream: {},
+    allMarketTickersStreams: {},
+    klineCandlestickStreams: { symbol, interval: "1m" },
+    liquidationOrderStreams: { symbol },
+    allMarketLiquidationOrderStreams: {},
   };
   for (const [method, argument] of Object.entries(subscriptions)) {
     eventsByMethod[method] = collectEvents(streams[method](argument));
@@ -87,7 +93,12 @@ test("compares the replies to REST calls", async () => {
   const { orderId } = await compareCall("newOrder", bid);
   await compareCall("modifyOrder", { symbol, orderId, side: "BUY", quantity: 2, price: 98 });
   await compareCall("queryOrder", { symbol, orderId });
+  await compareCall("queryCurrentOpenOrder", { symbol, orderId });
+  await compareCall("modifyMultipleOrders", {
+    batchOrders: [{ symbol, orderId, side: "BUY", quantity: 3, price: 97 }],
+  });
   await compareCall("cancelOrder", { symbol, orderId });
+  assert.deepEqual(await maker.callRest("testOrder", bid), {});
   const [item] = await compareCall("placeMultipleOrders", { batchOrders: [bid] });
   await compareCall("cancelMultipleOrders", { symbol, orderIdList: [item.orderId] });
   const { algoId } = await compareCall("newAlgoOrder", stop);
@@ -100,14 +111,19 @@ test("compares the replies to REST calls", async () => {
   await compareCall("changeMarginType", { symbol, marginType: "CROSSED" });
   await compareCall("changePositionMode", { dualSidePosition: "false" });
   await compareCall("changeMultiAssetsMode", { multiAssetsMargin: "false" });
-  await compareCall("klineCandlestickData", { symbol, interval: "1m" });
+  const candleMethods = `klineCandlestickData continuousContractKlineCandlestickData markPriceKlineCandlestickData
+    indexPriceKlineCandlestickData premiumIndexKlineData openInterestStatistics`;
+  for (const method of candleMethods.split(/\s+/)) {
+    await compareCall(method, { symbol, pair: symbol, contractType: "PERPETUAL", interval: "1m", period: "5m" });
+  }
   assert.deepEqual(await maker.callRest("testConnectivity"), {});
   const methods = `checkServerTime exchangeInformation orderBook ticker24hrPriceChangeStatistics symbolOrderBookTicker
     symbolPriceTicker symbolPriceTickerV2 markPrice openInterest recentTradesList oldTradesLookup
     compressedAggregateTradesList getFundingRateHistory accountInformationV2 accountInformationV3 futuresAccountBalanceV2
     futuresAccountBalanceV3 positionInformationV2 positionInformationV3 futuresAccountConfiguration symbolConfiguration
     userCommissionRate getCurrentPositionMode getCurrentMultiAssetsMode currentAllOpenOrders allOrders accountTradeList
-    getIncomeHistory cancelAllAlgoOpenOrders keepaliveUserDataStream`;
+    getIncomeHistory cancelAllAlgoOpenOrders keepaliveUserDataStream getFundingRateInfo queryAllAlgoOrders
+    queryInsuranceFundBalanceSnapshot`;
   for (const method of methods.split(/\s+/)) await compareCall(method, { symbol });
 });
 
@@ -128,14 +144,14 @@ test("compares the replies to WebSocket calls", async () => {
 
 test("compares the events of every stream", async () => {
   const { userData, ...marketStreams } = eventsByMethod;
-  for (const [method, events] of Object.entries(marketStreams)) {
+  for (const [method, events] of Object.entries(marketStreams).filter(([name]) => !/liquidation/i.test(name))) {
     // A ticker has all its fields after the first trade.
-    const isComplete = (event) => Number(event.v) !== 0;
+    const isComplete = (event) => [event].flat().some(({ v }) => Number(v) !== 0);
     await waitUntil(`${method} has a complete event`, () => events.some(isComplete));
     // An update of the book may have the levels of only one side.
     const event = events.findLast(isComplete);
     const levels = Array.isArray(event.b) && { b: events.flatMap(({ b }) => b), a: events.flatMap(({ a }) => a) };
-    compareValue("WebsocketStreamsConnection", method, { ...event, ...levels });
+    compareValue("WebsocketStreamsConnection", method, levels ? { ...event, ...levels } : event);
   }
   await waitUntil("the deleted listen key expires", () => userData.some(({ e }) => e === "listenKeyExpired"));
   for (const event of userData.filter(({ a }) => a?.m !== "FUNDING_FEE")) {
@@ -145,16 +161,36 @@ test("compares the events of every stream", async () => {
 
 test("compares the orders of a liquidation", async () => {
   await compareCall("cancelAllOpenOrders", { symbol });
+  await maker.callRest("newOrder", { ...bid, price: 90 });
   await deployment.run("price", symbol, 80, "--key", oracle.key);
   await waitUntil("the taker is liquidated", async () => (await taker.callRest("usersForceOrders")).length > 0);
   await compareCall("usersForceOrders", {}, taker);
   assert.deepEqual(await taker.callRest("closeUserDataStream"), {});
+  for (const method of ["liquidationOrderStreams", "allMarketLiquidationOrderStreams"]) {
+    const { o } = compareValue(
+      "WebsocketStreamsConnection",
+      method,
+      await waitUntil(method, () => eventsByMethod[method][0]),
+    );
+    assert.deepEqual([o.S, Number(o.p)], ["SELL", 90]);
+  }
+});
+
+test("ends a period with the candle that REST returns", async () => {
+  const listFinalCandles = () => eventsByMethod.klineCandlestickStreams.map(({ k }) => k).filter(({ x }) => x);
+  await waitUntil("a minute ends", () => listFinalCandles().length > 0, 120_000);
+  const streamed = listFinalCandles().map((k) => [k.t, k.o, k.h, k.l, k.c, k.v, k.T, k.q, k.n, k.V, k.Q, k.B]);
+  const query = { symbol, interval: "1m", startTime: 0, limit: streamed.length };
+  assert.deepEqual(await maker.callRest("klineCandlestickData", query), streamed);
 });
 
 test("has called every route", () => {
-  const sources = ["server/WebApi", "history/AccountHistoryEndpoints", "history/MarketHistoryEndpoints"].map(
-    readSource,
-  );
+  const sources = [
+    "server/WebApi",
+    "history/AccountHistoryEndpoints",
+    "history/MarketHistoryEndpoints",
+    "history/CandleEndpoints",
+  ].map(readSource);
   const routes = listMatches(sources.join(), /"([A-Z]+ \/fapi\/v\d\/[^"]+)"/g);
   assert.ok(routes.length > 40, `routeCount=${routes.length}`);
   assert.deepEqual(

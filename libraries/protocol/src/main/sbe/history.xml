@@ -93,6 +93,8 @@
     <field name="takerBuyLots" id="8" type="int64"/>
     <field name="takerBuyTickLots" id="9" type="int64"/>
     <field name="tradeCount" id="10" type="int64"/>
+    <field name="firstTradeId" id="11" type="OptionalInt64" sinceVersion="4"/>
+    <field name="lastTradeId" id="12" type="OptionalInt64" sinceVersion="4"/>
   </sbe:message>
 
   <!-- trade is the TradeEvent. -->

@@ -7,7 +7,10 @@ import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
-/** The trades of one market in one period. {@code tickLots} is the sum of price times size. */
+/**
+ * The trades or {@linkplain CandleSeries samples} of one market in one period. {@code tickLots} is the sum of price times
+ * size. A trade id is 0 if there is no trade, or an earlier release indexed it.
+ */
 public record Candle(
         long startTimeMs,
         long openTicks,
@@ -18,7 +21,9 @@ public record Candle(
         long tickLots,
         long takerBuyLots,
         long takerBuyTickLots,
-        long tradeCount) {
+        long tradeCount,
+        long firstTradeId,
+        long lastTradeId) {
 
     private static final long MINUTE_MS = 60_000;
     private static final int WEEK_MINUTES = 7 * 1440;
@@ -32,19 +37,30 @@ public record Candle(
     }
 
     public static Candle ofTrade(TradeEventDecoder trade) {
-        long price = trade.priceTicks();
-        long buyLots = trade.takerSide() == Side.BUY ? trade.lots() : 0;
+        return ofTrade(
+                trade.sequence(), trade.timeMs(), trade.priceTicks(), trade.lots(), trade.takerSide() == Side.BUY);
+    }
+
+    public static Candle ofTrade(long tradeId, long timeMs, long priceTicks, long lots, boolean isTakerBuy) {
+        long buyLots = isTakerBuy ? lots : 0;
         return new Candle(
-                trade.timeMs(),
-                price,
-                price,
-                price,
-                price,
-                trade.lots(),
-                price * trade.lots(),
+                timeMs,
+                priceTicks,
+                priceTicks,
+                priceTicks,
+                priceTicks,
+                lots,
+                priceTicks * lots,
                 buyLots,
-                price * buyLots,
-                1);
+                priceTicks * buyLots,
+                1,
+                tradeId,
+                tradeId);
+    }
+
+    /** Returns a candle of one value and no volume. */
+    public static Candle ofSample(long timeMs, long value) {
+        return new Candle(timeMs, value, value, value, value, 0, 0, 0, 0, 0, 0, 0);
     }
 
     public static Candle decodeRow(DirectBuffer buffer, int offset) {
@@ -59,7 +75,9 @@ public record Candle(
                 candle.tickLots(),
                 candle.takerBuyLots(),
                 candle.takerBuyTickLots(),
-                candle.tradeCount());
+                candle.tradeCount(),
+                candle.firstTradeId(),
+                candle.lastTradeId());
     }
 
     /** Of two candles with the same start time, {@code other} is the later. */
@@ -76,7 +94,9 @@ public record Candle(
                         addSaturating(tickLots, other.tickLots),
                         takerBuyLots + other.takerBuyLots,
                         addSaturating(takerBuyTickLots, other.takerBuyTickLots),
-                        tradeCount + other.tradeCount);
+                        tradeCount + other.tradeCount,
+                        firstTradeId,
+                        other.lastTradeId);
     }
 
     public void encodeRow(CandleRowEncoder row, long periodStartMs) {
@@ -89,7 +109,9 @@ public record Candle(
                 .tickLots(tickLots)
                 .takerBuyLots(takerBuyLots)
                 .takerBuyTickLots(takerBuyTickLots)
-                .tradeCount(tradeCount);
+                .tradeCount(tradeCount)
+                .firstTradeId(firstTradeId)
+                .lastTradeId(lastTradeId);
     }
 
     private static long addSaturating(long left, long right) {

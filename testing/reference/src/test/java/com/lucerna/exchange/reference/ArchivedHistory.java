@@ -23,6 +23,7 @@ import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.Queries;
@@ -66,6 +67,12 @@ final class ArchivedHistory implements AutoCloseable {
     private final List<Map<Integer, Long>> openOrderCounts = new ArrayList<>();
     private final ReferenceEngine reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
     final NavigableMap<Long, List<byte[]>> fillsByPosition = new TreeMap<>();
+
+    final List<PriceSample> priceSamples = new ArrayList<>();
+
+    record PriceSample(int marketId, long timeMs, long markTicks, long indexTicks, long openInterestLots) {}
+
+    private final Map<Integer, Map<Integer, Long>> positionLotsByMarket = new TreeMap<>();
     private final int genesisRulesVersion;
     private final ArchivedLog log;
     final LogWriter writer;
@@ -142,6 +149,7 @@ final class ArchivedHistory implements AutoCloseable {
                                 messageOffset,
                                 messageOffset + OutputRecord.getMessageLength(outputs, offset)));
             }
+            recordPriceSample(outputs, offset, logTimeMs);
             if (OutputRecord.getRoute(outputs, offset) == OutputRecord.ROUTE_ACCOUNT) {
                 getEvents(OutputRecord.getKey(outputs, offset))
                         .add(AccountEvent.decodeEvent(outputs, offset + OutputRecord.HEADER_BYTES));
@@ -151,6 +159,26 @@ final class ArchivedHistory implements AutoCloseable {
                 .collect(Collectors.toMap(accountId -> accountId, accountId ->
                         (long) readAccount(accountId).openOrderCount())));
         return outputs.byteArray();
+    }
+
+    private void recordPriceSample(UnsafeBuffer outputs, int recordOffset, long timeMs) {
+        int offset = recordOffset + OutputRecord.HEADER_BYTES;
+        int templateId = OutputRecord.getTemplateId(outputs, recordOffset);
+        if (templateId == FillEventDecoder.TEMPLATE_ID) {
+            FillEventDecoder fill = Messages.wrapDecoder(new FillEventDecoder(), outputs, offset);
+            positionLotsByMarket
+                    .computeIfAbsent(fill.marketId(), _ -> new TreeMap<>())
+                    .put(fill.accountId(), fill.positionLots());
+        } else if (templateId == PriceEventDecoder.TEMPLATE_ID) {
+            PriceEventDecoder prices = Messages.wrapDecoder(new PriceEventDecoder(), outputs, offset);
+            if (prices.indexPriceTicks() != 0) {
+                long shortLots = positionLotsByMarket.getOrDefault(prices.marketId(), Map.of()).values().stream()
+                        .mapToLong(lots -> Math.max(0, -lots))
+                        .sum();
+                priceSamples.add(new PriceSample(
+                        prices.marketId(), timeMs, prices.markPriceTicks(), prices.indexPriceTicks(), shortLots));
+            }
+        }
     }
 
     /** Ends the history with a handoff to generation 2, and an empty batch under {@code rulesVersion}. */

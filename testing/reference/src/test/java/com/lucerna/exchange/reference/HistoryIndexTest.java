@@ -18,11 +18,13 @@ import com.lucerna.exchange.client.history.LedgerEntry;
 import com.lucerna.exchange.client.history.PublicTrade;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.CandleSeries;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.reference.ArchivedHistory.PriceSample;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -363,6 +366,14 @@ final class HistoryIndexTest {
                             .filter(trade -> trade.marketId() == 1 && trade.kind() != FillKind.DELEVERAGE)
                             .toList(),
                     minutes);
+            checkSamples(history, CandleSeries.MARK_PRICE, minutes, PriceSample::markTicks);
+            checkSamples(history, CandleSeries.INDEX_PRICE, minutes, PriceSample::indexTicks);
+            checkSamples(history, CandleSeries.OPEN_INTEREST, minutes, PriceSample::openInterestLots);
+            checkSamples(
+                    history,
+                    CandleSeries.PREMIUM,
+                    minutes,
+                    sample -> (sample.markTicks() - sample.indexTicks()) * 1_000_000_000 / sample.indexTicks());
         }
     }
 
@@ -436,6 +447,22 @@ final class HistoryIndexTest {
                         .toList());
     }
 
+    private static void checkSamples(
+            ArchivedHistory history, CandleSeries series, int minutes, ToLongFunction<PriceSample> valueGetter) {
+        Map<Long, Candle> expected = new TreeMap<>();
+        int marketId = history.priceSamples.getLast().marketId();
+        for (PriceSample sample : history.priceSamples.stream()
+                .filter(each -> each.marketId() == marketId)
+                .toList()) {
+            long startMs = Candle.computeStartTimeMs(sample.timeMs(), minutes);
+            expected.merge(startMs, Candle.ofSample(startMs, valueGetter.applyAsLong(sample)), Candle::mergeCandle);
+        }
+        assertThat(history.readBothWays(0, HistoryQuery.createCandleQuery(marketId, series, minutes)))
+                .as("series=%s", series)
+                .isNotEmpty()
+                .containsExactlyElementsOf(expected.values());
+    }
+
     private static void checkCandles(ArchivedHistory history, List<PublicTrade> trades, int minutes) {
         List<Candle> candles = history.readBothWays(0, HistoryQuery.createCandleQuery(1, minutes));
         assertThat(candles.stream().mapToLong(Candle::tradeCount).sum()).isEqualTo(trades.size());
@@ -443,6 +470,9 @@ final class HistoryIndexTest {
             List<PublicTrade> included = trades.stream()
                     .filter(trade -> Math.floorDiv(trade.timeMs() - candle.startTimeMs(), minutes * 60_000L) == 0)
                     .toList();
+            assertThat(List.of(candle.firstTradeId(), candle.lastTradeId()))
+                    .containsExactly(
+                            included.getFirst().tradeId(), included.getLast().tradeId());
             List<Long> prices = included.stream().map(PublicTrade::priceTicks).toList();
             assertThat(List.of(
                             candle.openTicks(),

@@ -6,6 +6,7 @@ import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.CandleSeries;
 import com.lucerna.exchange.protocol.HistoryKinds;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
@@ -60,9 +61,16 @@ public final class HistoryQuery<T> {
 
     /** Selects candles by their start time. */
     public static HistoryQuery<Candle> createCandleQuery(int marketId, int intervalMinutes) {
+        return createCandleQuery(marketId, CandleSeries.TRADES, intervalMinutes);
+    }
+
+    /** Selects the candles of {@code series} by their start time. */
+    public static HistoryQuery<Candle> createCandleQuery(int marketId, CandleSeries series, int intervalMinutes) {
+        // An interval that would reach into the series' byte becomes one that the archive rejects.
+        int minutes = CandleSeries.decodeSeriesCode(intervalMinutes) == 0 ? intervalMinutes : 0;
         return createQuery(HistoryKind.CANDLES, Candle::decodeRow)
                 .withMarket(marketId)
-                .copyWith(query -> query.intervalMinutes(intervalMinutes));
+                .copyWith(query -> query.intervalMinutes(series.encodeInterval(minutes)));
     }
 
     private static <T> HistoryQuery<T> createQuery(HistoryKind kind, AsyncSession.ReplyDecoder<T> rowDecoder) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.archive.history;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
@@ -60,6 +61,17 @@ final class AccountReader {
                             .longValue());
         }
         return units;
+    }
+
+    /** Returns an array that is indexed by market id. */
+    long[] readOpenInterestLots() {
+        long[] lots = new long[Limits.MAX_MARKET_ID + 1];
+        engine.query(0, MARKETS_QUERY, 0, MARKETS_QUERY.capacity(), reply, 0);
+        for (var market :
+                Messages.wrapDecoder(new MarketsReplyDecoder(), reply, 0).markets()) {
+            lots[market.marketId()] = market.openInterestLots();
+        }
+        return lots;
     }
 
     IntHashSet listAccountsWithVoidedOrders() {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.archive.history;
 
 import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.protocol.CandleSeries;
 import com.lucerna.exchange.protocol.HistoryKinds;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HistoryKind;
@@ -24,7 +25,7 @@ record HistoryFilter(
         long orderId,
         String clientOrderId,
         int kindMask,
-        int intervalMinutes,
+        int interval,
         long cursorMajor,
         long cursorMinor) {
 
@@ -62,9 +63,10 @@ record HistoryFilter(
             case EVENTS -> !isDescending;
             case CANDLES ->
                 marketId != 0
-                        && intervalMinutes >= 1
-                        && intervalMinutes <= MAX_INTERVAL_MINUTES
-                        && intervalMinutes / getStoredMinutes() <= MAX_SUMMED_CANDLES;
+                        && CandleSeries.decodeSeriesCode(interval) < CandleSeries.values().length
+                        && getMinutes() >= 1
+                        && getMinutes() <= MAX_INTERVAL_MINUTES
+                        && getMinutes() / getStoredMinutes() <= MAX_SUMMED_CANDLES;
             default -> false;
         };
         return isKindValid
@@ -72,12 +74,21 @@ record HistoryFilter(
                 && (accountId | fromTimeMs | toTimeMs | fromId | orderId | cursorMajor | cursorMinor) >= 0;
     }
 
+    int getMinutes() {
+        return CandleSeries.decodeMinutes(interval);
+    }
+
     /** Returns the length of the stored candles that make up those of this query. */
     int getStoredMinutes() {
         return RowMessages.CANDLE_MINUTES.stream()
-                .filter(minutes -> intervalMinutes % minutes == 0)
+                .filter(minutes -> getMinutes() % minutes == 0)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Returns whether the query is for candles of price samples. */
+    boolean isForSamples() {
+        return kind == HistoryKind.CANDLES && CandleSeries.decodeSeriesCode(interval) != 0;
     }
 
     boolean hasKind(int code) {

@@ -6,6 +6,7 @@ import com.lucerna.exchange.archive.index.Row;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.CandleSeries;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AuditedTradeRowDecoder;
@@ -52,8 +53,10 @@ public final class HistoryReader {
         this.view = view;
         this.filter = filter;
         page = new PageBuilder(view, filter, scanLimit);
-        expiryTimeMs =
-                Math.max(minExpiryTimeMs, IndexProgress.readProgress(view).expiryTimeMs());
+        IndexProgress progress = IndexProgress.readProgress(view);
+        expiryTimeMs = Math.max(
+                Math.max(minExpiryTimeMs, progress.expiryTimeMs()),
+                filter.isForSamples() ? progress.samplesFromMs() : 0);
         fromTimeMs = filter.fromTimeMs();
     }
 
@@ -238,12 +241,12 @@ public final class HistoryReader {
 
     /** Returns the candles that start in the query's period, each with all of its trades. */
     private void readCandles() {
-        int minutes = filter.intervalMinutes();
+        int minutes = filter.getMinutes();
         long minTimeMs = Math.max(fromTimeMs, expiryTimeMs);
         var periods = new LinkedHashMap<RowKey, Candle>();
         page.scanRange(
                 Table.CANDLES,
-                filter.getStoredMinutes(),
+                CandleSeries.replaceMinutes(filter.interval(), filter.getStoredMinutes()),
                 List.of(filter.marketId()),
                 minTimeMs == 0 ? 0 : computePeriodEndMs(minTimeMs - 1) + 1,
                 computePeriodEndMs(filter.toTimeMs()),
@@ -268,8 +271,8 @@ public final class HistoryReader {
     }
 
     private long computePeriodEndMs(long timeMs) {
-        return Candle.computeStartTimeMs(Math.min(timeMs, Long.MAX_VALUE / 2), filter.intervalMinutes())
-                + TimeUnit.MINUTES.toMillis(filter.intervalMinutes())
+        return Candle.computeStartTimeMs(Math.min(timeMs, Long.MAX_VALUE / 2), filter.getMinutes())
+                + TimeUnit.MINUTES.toMillis(filter.getMinutes())
                 - 1;
     }
 

@@ -14,17 +14,16 @@ import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.AuditedTradeRowEncoder;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
-import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.FundingEventDecoder;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.LedgerRowEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
 import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +45,9 @@ final class HistoryWriter {
     private final List<Row> rows = new ArrayList<>();
     private final EventRuns eventRuns = new EventRuns(rows);
     private final OrderTimes orderTimes = new OrderTimes();
-    private final Map<RowKey, Candle> minuteCandles = new LinkedHashMap<>();
+    private final CandleWriter candleWriter;
+    private final long samplesFromMs;
+    private final PriceEventDecoder prices = new PriceEventDecoder();
     private final Map<Integer, Long> lastTradeTimesMs = new HashMap<>();
     private final OrderEventDecoder order = new OrderEventDecoder();
     private final FillEventDecoder fill = new FillEventDecoder();
@@ -80,6 +81,8 @@ final class HistoryWriter {
         lastOrderId = progress.lastOrderId();
         lastOrderTimeMs = progress.lastOrderTimeMs();
         expiryTimeMs = progress.expiryTimeMs();
+        samplesFromMs = progress.samplesFromMs();
+        candleWriter = new CandleWriter(accounts.readOpenInterestLots());
         Arrays.setAll(systemCash, accounts::getCash);
     }
 
@@ -162,13 +165,20 @@ final class HistoryWriter {
 
     private Runnable finishRows() {
         expiryTimeMs = Math.max(expiryTimeMs, expiryTimeSupplier.getAsLong());
-        rows.add(
-                new IndexProgress(position, timeMs, hashPrefix, nextOrdinal, lastOrderId, lastOrderTimeMs, expiryTimeMs)
-                        .encodeRow());
+        rows.add(new IndexProgress(
+                        position,
+                        timeMs,
+                        hashPrefix,
+                        nextOrdinal,
+                        lastOrderId,
+                        lastOrderTimeMs,
+                        expiryTimeMs,
+                        samplesFromMs)
+                .encodeRow());
         var batch = new RowBatch(rows);
         rows.clear();
-        Map<RowKey, Candle> candles = takeCandles();
-        return () -> store.writeRows(batch, new RowBatch(mergeStoredCandles(candles)));
+        Map<RowKey, Candle> candles = candleWriter.takeCandles();
+        return () -> store.writeRows(batch, new RowBatch(CandleWriter.mergeStoredCandles(store, candles)));
     }
 
     private void addRecord(DirectBuffer outputs, int offset) {
@@ -183,6 +193,8 @@ final class HistoryWriter {
             case TradeEventDecoder.TEMPLATE_ID -> addTradeRows(key, wrapMessage(outputs, offset));
             case FundingEventDecoder.TEMPLATE_ID ->
                 addMarketRow(Table.FUNDING_RATES, key, wrapMessage(outputs, offset));
+            case PriceEventDecoder.TEMPLATE_ID ->
+                candleWriter.addPrices(Messages.wrapDecoder(prices, wrapMessage(outputs, offset), 0), timeMs);
             default -> {}
         }
     }
@@ -219,6 +231,7 @@ final class HistoryWriter {
 
     private void addFillRows(int accountId, DirectBuffer message) {
         Messages.wrapDecoder(fill, message, 0);
+        candleWriter.addFill(fill);
         noteOwnEvent(accountId, fill.realizedPnl() - fill.fee(), fill.cash());
         rows.addAll(CashClass.classifyFill(fill.kind())
                 .createRows(accountId, fill.marketId(), timeMs, takeOrdinal(), message));
@@ -284,34 +297,7 @@ final class HistoryWriter {
         if (!Objects.equals(lastTradeTimesMs.put(marketId, timeMs), timeMs)) {
             rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, marketId, trade.sequence(), 0), timeMs));
         }
-        if (trade.kind() != FillKind.DELEVERAGE) {
-            minuteCandles.merge(createCandleKey(1, marketId, timeMs), Candle.ofTrade(trade), Candle::mergeCandle);
-        }
-    }
-
-    private Map<RowKey, Candle> takeCandles() {
-        Map<RowKey, Candle> candles = new HashMap<>();
-        minuteCandles.forEach((key, candle) -> RowMessages.CANDLE_MINUTES.forEach(minutes ->
-                candles.merge(createCandleKey(minutes, key.partition(), key.major()), candle, Candle::mergeCandle)));
-        minuteCandles.clear();
-        return candles;
-    }
-
-    private List<Row> mergeStoredCandles(Map<RowKey, Candle> candles) {
-        List<Row> target = new ArrayList<>();
-        try (IndexView view = store.openView()) {
-            candles.forEach((key, added) -> {
-                Candle total = view.findRow(key)
-                        .map(row -> Candle.decodeRow(row.bytes(), 0).mergeCandle(added))
-                        .orElse(added);
-                target.add(new Row(key, 0, RowMessages.encodeCandle(total, key.major())));
-            });
-        }
-        return target;
-    }
-
-    private static RowKey createCandleKey(int minutes, int marketId, long tradeTimeMs) {
-        return new RowKey(Table.CANDLES, minutes, marketId, Candle.computeStartTimeMs(tradeTimeMs, minutes), 0);
+        candleWriter.addTrade(trade, timeMs);
     }
 
     private void addMarketRow(Table table, int marketId, DirectBuffer message) {

@@ -16,6 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param nextOrdinal the next ordinal of {@code timeMs}
  * @param lastOrderTimeMs the time at which {@code lastOrderId} was placed
  * @param expiryTimeMs the latest time up to which any retention setting has allowed the deletion of rows
+ * @param samplesFromMs the time from which the index has price samples. Earlier releases store neither those nor this field.
  */
 record IndexProgress(
         long position,
@@ -24,10 +25,12 @@ record IndexProgress(
         long nextOrdinal,
         long lastOrderId,
         long lastOrderTimeMs,
-        long expiryTimeMs) {
-    static final IndexProgress EMPTY = new IndexProgress(0, 0, 0, 0, 0, 0, 0);
+        long expiryTimeMs,
+        long samplesFromMs) {
+    static final IndexProgress EMPTY = new IndexProgress(0, 0, 0, 0, 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
+    private static final int RELEASED_BYTES = 7 * Long.BYTES;
     private static final RowKey KEY = new RowKey(Table.PROGRESS, 0, 0, 0, 0);
 
     static IndexProgress readProgress(IndexView view) {
@@ -42,14 +45,17 @@ record IndexProgress(
         byte[] bytes = new byte[row.bytes().capacity()];
         row.bytes().getBytes(0, bytes);
         var reader = new CanonicalReader(bytes);
+        long position = reader.readLong();
+        long timeMs = reader.readLong();
         return new IndexProgress(
+                position,
+                timeMs,
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
-                reader.readLong(),
-                reader.readLong());
+                bytes.length > RELEASED_BYTES ? reader.readLong() : timeMs + 1);
     }
 
     Row encodeRow() {
@@ -58,7 +64,10 @@ record IndexProgress(
                 .writeLong(timeMs)
                 .writeLong(hashPrefix)
                 .writeLong(nextOrdinal);
-        writer.writeLong(lastOrderId).writeLong(lastOrderTimeMs).writeLong(expiryTimeMs);
+        writer.writeLong(lastOrderId)
+                .writeLong(lastOrderTimeMs)
+                .writeLong(expiryTimeMs)
+                .writeLong(samplesFromMs);
         return new Row(KEY, FORMAT_VERSION, new UnsafeBuffer(writer.toBytes()));
     }
 }

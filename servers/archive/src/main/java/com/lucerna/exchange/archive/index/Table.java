@@ -23,7 +23,7 @@ public enum Table {
     TRADES,
     /** Public, market, time, ordinal: a {@code FundingEvent}. */
     FUNDING_RATES,
-    /** Length in minutes, market, start time, 0: a {@code CandleRow}. */
+    /** Series and length as in a query, market, start time, 0: a {@code CandleRow}. */
     CANDLES,
     /** Public, market for trade ids or 0 for order ids, the first id of a millisecond, 0: that time, or 0 if unknown. */
     ID_TIMES,

@@ -59,10 +59,16 @@ public final class AccountHistoryEndpoints {
     /** Returns the signed calls by route. */
     public Map<String, BiFunction<WebAccount, Parameters, CompletableFuture<JsonNode>>> getRoutes() {
         return Map.of(
-                "GET /fapi/v1/allOrders", this::listOrders,
-                "GET /fapi/v1/userTrades", this::listFills,
-                "GET /fapi/v1/forceOrders", this::listForcedFills,
-                "GET /fapi/v1/income", this::listIncome);
+                "GET /fapi/v1/allOrders",
+                this::listOrders,
+                "GET /fapi/v1/allAlgoOrders",
+                this::listAlgoOrders,
+                "GET /fapi/v1/userTrades",
+                this::listFills,
+                "GET /fapi/v1/forceOrders",
+                this::listForcedFills,
+                "GET /fapi/v1/income",
+                this::listIncome);
     }
 
     private CompletableFuture<JsonNode> listOrders(WebAccount account, Parameters parameters) {
@@ -76,6 +82,18 @@ public final class AccountHistoryEndpoints {
                         OrderState::createTimeMs,
                         OrderState::marketId,
                         OrderFormat::formatOrder));
+    }
+
+    private CompletableFuture<JsonNode> listAlgoOrders(WebAccount account, Parameters parameters) {
+        var listing = HistoryCall.Listing.createMarketListing(
+                HistoryQuery.ORDERS,
+                "algoId",
+                500,
+                OrderState::createTimeMs,
+                OrderState::marketId,
+                OrderFormat::formatAlgoOrder);
+        return account.limitLists(() -> new HistoryCall(account.session, catalog, parameters)
+                .listRows(listing, order -> order.triggerPriceTicks() != 0, parameters.getLong("page", 1)));
     }
 
     private CompletableFuture<JsonNode> listFills(WebAccount account, Parameters parameters) {

@@ -49,7 +49,7 @@ record HistoryCall(AsyncSession session, MarketCatalog catalog, Parameters param
         }
     }
 
-    private static final int MAX_LIMIT = 1500;
+    static final int MAX_LIMIT = 1500;
 
     /** Bounds the work of a call, which reads all rows before its page. */
     private static final int MAX_SKIPPED_ROWS = 100_000;

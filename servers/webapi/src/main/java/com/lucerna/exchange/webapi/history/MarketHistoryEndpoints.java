@@ -1,37 +1,27 @@
 package com.lucerna.exchange.webapi.history;
 
-import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.history.FundingRate;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.PublicTrade;
-import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
-import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.PublicData;
 import java.math.BigDecimal;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Lists past trades, funding rates and candles. */
+/** Lists past trades and funding rates. */
 public final class MarketHistoryEndpoints {
     private static final int PPB_SCALE = 9;
-    private static final List<String> INTERVALS =
-            List.of("1m 3m 5m 15m 30m 1h 2h 4h 6h 8h 12h 1d 3d 1w".split(" ", -1));
-    private static final Map<Character, Integer> MINUTES_BY_UNIT = Map.of('m', 1, 'h', 60, 'd', 1440, 'w', 10_080);
     private static final Set<FillKind> BOOK_TRADE_KINDS =
             EnumSet.complementOf(EnumSet.of(FillKind.DELEVERAGE, FillKind.NULL_VAL));
 
@@ -49,8 +39,7 @@ public final class MarketHistoryEndpoints {
                         parameters -> listTrades(parameters, MarketHistoryEndpoints::formatTrade),
                 "GET /fapi/v1/aggTrades",
                         parameters -> listTrades(parameters, MarketHistoryEndpoints::formatAggregateTrade),
-                "GET /fapi/v1/fundingRate", this::listFundingRates,
-                "GET /fapi/v1/klines", this::listCandles);
+                "GET /fapi/v1/fundingRate", this::listFundingRates);
     }
 
     /** Omits deleveraging, as the candles do. An archive of an earlier release ignores the query's kinds. */
@@ -83,27 +72,6 @@ public final class MarketHistoryEndpoints {
                         MarketHistoryEndpoints::formatFundingRate));
     }
 
-    private CompletableFuture<JsonNode> listCandles(Parameters parameters) {
-        String interval = parameters.getText("interval");
-        if (!INTERVALS.contains(interval)) {
-            throw new ApiException(ApiException.BAD_PARAMETER, "interval=" + interval + " is not one of " + INTERVALS);
-        }
-        int unitIndex = interval.length() - 1;
-        int minutes = Integer.parseInt(interval, 0, unitIndex, 10)
-                * Objects.requireNonNull(MINUTES_BY_UNIT.get(interval.charAt(unitIndex)));
-        return data.getCatalog()
-                .resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> listRows(
-                        parameters,
-                        HistoryCall.Listing.createMarketListing(
-                                HistoryQuery.createCandleQuery(market.getId(), minutes),
-                                "",
-                                500,
-                                Candle::startTimeMs,
-                                _ -> market.getId(),
-                                (candle, _) -> formatCandle(candle, minutes, market))));
-    }
-
     private <T> CompletableFuture<JsonNode> listRows(Parameters parameters, HistoryCall.Listing<T> listing) {
         return createCall(parameters).listRows(listing, _ -> true, 1);
     }
@@ -117,7 +85,7 @@ public final class MarketHistoryEndpoints {
                 .put("id", trade.tradeId())
                 .put("price", market.formatPrice(trade.priceTicks()))
                 .put("qty", market.formatQuantity(trade.lots()))
-                .put("quoteQty", formatTurnover(trade.priceTicks() * trade.lots(), market))
+                .put("quoteQty", market.formatTurnover(trade.priceTicks() * trade.lots()))
                 .put("time", trade.timeMs())
                 .put("isRPITrade", false)
                 .put("isBuyerMaker", trade.takerSide() == Side.SELL);
@@ -144,27 +112,5 @@ public final class MarketHistoryEndpoints {
                         BigDecimal.valueOf(rate.ratePpb(), PPB_SCALE).toPlainString())
                 .put("fundingTime", rate.timeMs())
                 .put("markPrice", market.formatPrice(rate.indexPriceTicks()));
-    }
-
-    private static JsonNode formatCandle(Candle candle, int minutes, Market market) {
-        return Json.createArray(Stream.empty())
-                .add(candle.startTimeMs())
-                .add(market.formatPrice(candle.openTicks()))
-                .add(market.formatPrice(candle.highTicks()))
-                .add(market.formatPrice(candle.lowTicks()))
-                .add(market.formatPrice(candle.closeTicks()))
-                .add(market.formatQuantity(candle.lots()))
-                .add(candle.startTimeMs() + TimeUnit.MINUTES.toMillis(minutes) - 1)
-                .add(formatTurnover(candle.tickLots(), market))
-                .add(candle.tradeCount())
-                .add(market.formatQuantity(candle.takerBuyLots()))
-                .add(formatTurnover(candle.takerBuyTickLots(), market))
-                .add("0");
-    }
-
-    private static String formatTurnover(long tickLots, Market market) {
-        return Decimals.toCashAmount(market.computeNotional(1, 1))
-                .multiply(BigDecimal.valueOf(tickLots))
-                .toPlainString();
     }
 }

@@ -93,6 +93,7 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                         Json.toFraction(parameters.priceBandPpm()).toPlainString())
                 .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))
                 .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()))
+                .put("baseAssetPrecision", Math.max(0, parameters.toQuantity(1).scale()))
                 .put("quotePrecision", Decimals.toCashAmount(1).scale());
         Stream.of("LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET")
                 .forEach(symbol.putArray("orderTypes")::add);

@@ -45,6 +45,13 @@ public record Market(MarketState state) {
                 getParameters().toPrice(priceTicks).multiply(getParameters().toQuantity(lots)));
     }
 
+    /** Formats a sum of prices times sizes, which may exceed int64 in cash units. */
+    public String formatTurnover(long tickLots) {
+        return Decimals.toCashAmount(computeNotional(1, 1))
+                .multiply(BigDecimal.valueOf(tickLots))
+                .toPlainString();
+    }
+
     public String formatAveragePrice(long notional, long lots) {
         return lots == 0
                 ? "0"

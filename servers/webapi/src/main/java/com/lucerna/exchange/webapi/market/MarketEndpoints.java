@@ -6,12 +6,16 @@ import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.session.SharedRead;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -154,6 +158,78 @@ public final class MarketEndpoints {
                 market -> Json.createObject()
                         .put("symbol", market.getSymbol())
                         .set("brackets", new MarginBrackets(market).formatBrackets()));
+    }
+
+    /** Lists the markets with scheduled funding. An interval that is no whole number of hours has a fraction. */
+    public CompletableFuture<JsonNode> listFundingTerms() {
+        return catalog.readMarkets()
+                .thenApply(markets -> Json.createArray(markets.stream()
+                        .filter(market -> market.getParameters().fundingIntervalMs() > 0)
+                        .map(MarketEndpoints::formatFundingTerms)));
+    }
+
+    private static ObjectNode formatFundingTerms(Market market) {
+        BigDecimal maxRate = Json.toFraction(market.getParameters().maxFundingRatePpm());
+        return Json.createObject()
+                .put("symbol", market.getSymbol())
+                .put("adjustedFundingRateCap", maxRate.toPlainString())
+                .put("adjustedFundingRateFloor", maxRate.negate().toPlainString())
+                .put(
+                        "fundingIntervalHours",
+                        BigDecimal.valueOf(market.getParameters().fundingIntervalMs())
+                                .divide(BigDecimal.valueOf(TimeUnit.HOURS.toMillis(1)), MathContext.DECIMAL64))
+                .put("disclaimer", false);
+    }
+
+    /** One fund covers all markets. */
+    public CompletableFuture<JsonNode> getInsuranceBalance(Parameters parameters) {
+        return catalog.readMarkets().thenCombine(data.getSession().readStatistics(), (markets, exchange) -> {
+            ObjectNode fund = Json.createObject();
+            markets.stream().map(Market::getSymbol).forEach(fund.putArray("symbols")::add);
+            fund.putArray("assets")
+                    .addObject()
+                    .put("asset", info.quoteAsset())
+                    .put("marginBalance", Json.formatCash(exchange.insuranceCash()))
+                    .put("updateTime", exchange.timeMs());
+            if (!parameters.has("symbol")) {
+                return Json.createArray(Stream.of(fund));
+            }
+            var _ = catalog.getMarket(parameters.getText("symbol"));
+            return fund;
+        });
+    }
+
+    /** The status is maintenance while the exchange cannot answer a read. */
+    public CompletableFuture<JsonNode> getSystemStatus() {
+        return data.getSession()
+                .readStatistics()
+                .handle((_, failure) -> Json.createObject()
+                        .put("status", failure == null ? 0 : 1)
+                        .put("msg", failure == null ? "normal" : "system_maintenance"));
+    }
+
+    /** Lists the exchange's one currency. */
+    public CompletableFuture<JsonNode> listCurrencies() {
+        return data.getSession().readStatistics().thenApply(exchange -> {
+            ObjectNode currency = Json.createObject()
+                    .put("coin", info.quoteAsset())
+                    .put("name", info.quoteAsset())
+                    .put("depositAllEnable", true)
+                    .put("withdrawAllEnable", !exchange.areWithdrawalsPaused())
+                    .put("isLegalMoney", false)
+                    .put("trading", true);
+            currency.putArray("networkList")
+                    .addObject()
+                    .put("network", "REGISTRY")
+                    .put("coin", info.quoteAsset())
+                    .put("isDefault", true)
+                    .put("depositEnable", true)
+                    .put("withdrawEnable", !exchange.areWithdrawalsPaused())
+                    .put("withdrawFee", "0")
+                    .put("withdrawMin", Json.formatCash(1))
+                    .put("withdrawIntegerMultiple", Json.formatCash(1));
+            return Json.createArray(Stream.of(currency));
+        });
     }
 
     private ObjectNode startReply(Market market) {

@@ -30,26 +30,6 @@ final class MarketStream {
     private static final Map<Topic, Integer> PARTIAL_LEVEL_COUNTS =
             Map.of(Topic.DEPTH_5, 5, Topic.DEPTH_10, 10, Topic.DEPTH_20, 20);
 
-    /** The event's name for each field of the 24-hour ticker. */
-    private static final Map<String, String> MINI_TICKER_FIELDS = Map.of(
-            "lastPrice", "c", "openPrice", "o", "highPrice", "h", "lowPrice", "l", "volume", "v", "quoteVolume", "q");
-
-    private static final Map<String, String> FURTHER_TICKER_FIELDS = Map.of(
-            "priceChange",
-            "p",
-            "priceChangePercent",
-            "P",
-            "weightedAvgPrice",
-            "w",
-            "lastQty",
-            "Q",
-            "openTime",
-            "O",
-            "closeTime",
-            "C",
-            "count",
-            "n");
-
     private final Map<Topic, Set<Subscriber>> subscribers = new EnumMap<>(Topic.class);
     private final TradeEventDecoder trade = new TradeEventDecoder();
     private final MarketFeeds feeds;
@@ -172,22 +152,12 @@ final class MarketStream {
 
     void publishState(Market market, Optional<TradeStatistics> statistics) {
         feeds.recordProgress(Topic.Source.TIMER);
-        publish(
-                Topic.MARK_PRICE,
-                "markPriceUpdate",
-                event -> event.put("p", market.formatPrice(market.state().markPriceTicks()))
-                        .put("i", market.formatPrice(market.state().indexPriceTicks()))
-                        .put("r", market.formatFundingRate())
-                        .put("T", market.state().nextFundingTimeMs()));
-        if (statistics.isPresent()
-                && (subscribers.containsKey(Topic.TICKER) || subscribers.containsKey(Topic.MINI_TICKER))) {
-            ObjectNode ticker = statistics.get().formatTicker(market, clock.time());
-            publish(Topic.MINI_TICKER, "24hrMiniTicker", event -> Json.copyFields(ticker, event, MINI_TICKER_FIELDS));
-            publish(Topic.TICKER, "24hrTicker", event -> {
-                Json.copyFields(ticker, event, MINI_TICKER_FIELDS);
-                Json.copyFields(ticker, event, FURTHER_TICKER_FIELDS);
-            });
-        }
+        subscribers.forEach((topic, topicSubscribers) -> {
+            if (topic.source == Topic.Source.TIMER) {
+                StateEvents.createEvent(topic, market, statistics, clock.time())
+                        .ifPresent(event -> sendEvent(topicSubscribers, event));
+            }
+        });
     }
 
     private ObjectNode addTradeFields(ObjectNode event) {
@@ -214,13 +184,14 @@ final class MarketStream {
     private void publish(Topic topic, String eventName, Consumer<ObjectNode> fieldSetter) {
         Set<Subscriber> topicSubscribers = subscribers.get(topic);
         if (topicSubscribers != null) {
-            ObjectNode event = Json.createObject()
-                    .put("e", eventName)
-                    .put("E", clock.time())
-                    .put("s", catalog.getMarket(marketId).getSymbol());
+            ObjectNode event = StateEvents.startEvent(eventName, catalog.getMarket(marketId), clock.time());
             fieldSetter.accept(event);
-            byte[] json = Json.toBytes(event);
-            topicSubscribers.forEach(subscriber -> subscriber.send(json));
+            sendEvent(topicSubscribers, event);
         }
+    }
+
+    private static void sendEvent(Set<Subscriber> topicSubscribers, ObjectNode event) {
+        byte[] json = Json.toBytes(event);
+        topicSubscribers.forEach(subscriber -> subscriber.send(json));
     }
 }

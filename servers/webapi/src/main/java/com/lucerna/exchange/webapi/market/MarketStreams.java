@@ -4,14 +4,21 @@ import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Subscriber;
 import com.lucerna.exchange.webapi.session.FeedMonitor;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.EpochClock;
 
@@ -19,10 +26,33 @@ import org.agrona.concurrent.EpochClock;
 public final class MarketStreams {
     private static final long TIMER_PERIOD_MS = 1_000;
 
-    private record Subscription(MarketStream stream, Topic topic) {}
+    private static final Pattern CANDLE_NAME = Pattern.compile("[^@!]+@kline_(.*)");
+    private static final Pattern LIQUIDATION_NAME = Pattern.compile("[^@!]+@forceOrder");
+    private static final String ALL_LIQUIDATIONS_NAME = "!forceOrder@arr";
+
+    /** The streams that send one list of all markets' events. */
+    private static final Map<String, Topic> LIST_TOPICS = Map.of(
+            "!miniTicker@arr",
+            Topic.MINI_TICKER,
+            "!ticker@arr",
+            Topic.TICKER,
+            "!markPrice@arr",
+            Topic.MARK_PRICE,
+            "!markPrice@arr@1s",
+            Topic.MARK_PRICE,
+            "!markPrice@arr@3s",
+            Topic.MARK_PRICE);
+
+    private record Subscription(Function<Subscriber, CompletableFuture<Void>> starter, Consumer<Subscriber> stopper) {
+        Subscription(Broadcast broadcast) {
+            this(broadcast::addSubscriber, broadcast::removeSubscriber);
+        }
+    }
 
     private final Int2ObjectHashMap<MarketStream> streamsByMarket = new Int2ObjectHashMap<>();
     private final Map<Subscriber, Subscription> subscriptions = new HashMap<>();
+    private final Map<Topic, Broadcast> listStreams = new EnumMap<>(Topic.class);
+    private final FillStreams fillStreams;
     private final SessionGroup group;
     private final AsyncSession session;
     private final MarketCatalog catalog;
@@ -35,9 +65,11 @@ public final class MarketStreams {
             AsyncSession session,
             MarketCatalog catalog,
             IntFunction<Optional<TradeStatistics>> statistics,
+            FillStreams fillStreams,
             int maxStreams,
             EpochClock clock) {
         this.clock = clock;
+        this.fillStreams = fillStreams;
         this.group = group;
         this.session = session;
         this.catalog = catalog;
@@ -53,16 +85,45 @@ public final class MarketStreams {
 
     /** Starts the stream {@code streamName}, charges it to {@code source}, and completes once it runs. */
     public CompletableFuture<Void> addSubscriber(String streamName, Object source, Subscriber subscriber) {
-        Topic topic = Topic.parse(streamName);
-        return catalog.resolveMarket(streamName.substring(0, streamName.indexOf('@')))
-                .thenCompose(market -> subscriber.isActive()
-                        ? addSubscription(source, subscriber, new Subscription(getStream(market.getId()), topic))
+        return resolveStream(streamName)
+                .thenCompose(opener -> subscriber.isActive()
+                        ? addSubscription(source, subscriber, opener.get())
                         : CompletableFuture.allOf())
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         removeSubscriber(subscriber);
                     }
                 });
+    }
+
+    private CompletableFuture<Supplier<Subscription>> resolveStream(String name) {
+        Topic listTopic = LIST_TOPICS.get(name);
+        if (listTopic != null) {
+            return CompletableFuture.completedFuture(
+                    () -> new Subscription(listStreams.computeIfAbsent(listTopic, _ -> new Broadcast())));
+        }
+        if (name.equals(ALL_LIQUIDATIONS_NAME)) {
+            return CompletableFuture.completedFuture(
+                    () -> new Subscription(fillStreams.openLiquidationStream(FillStreams.ALL_MARKETS)));
+        }
+        Function<Market, Subscription> opener = parseMarketStream(name);
+        return catalog.resolveMarket(name.substring(0, name.indexOf('@')))
+                .thenApply(market -> () -> opener.apply(market));
+    }
+
+    private Function<Market, Subscription> parseMarketStream(String name) {
+        Matcher candleName = CANDLE_NAME.matcher(name);
+        if (candleName.matches()) {
+            CandleInterval interval = CandleInterval.parse(candleName.group(1));
+            return market -> new Subscription(fillStreams.openCandleStream(market, interval));
+        }
+        if (LIQUIDATION_NAME.matcher(name).matches()) {
+            return market -> new Subscription(fillStreams.openLiquidationStream(market.getId()));
+        }
+        Topic topic = Topic.parse(name);
+        return market -> new Subscription(
+                subscriber -> getStream(market.getId()).addSubscriber(topic, subscriber),
+                subscriber -> getStream(market.getId()).removeSubscriber(topic, subscriber));
     }
 
     private CompletableFuture<Void> addSubscription(Object source, Subscriber subscriber, Subscription subscription) {
@@ -77,19 +138,21 @@ public final class MarketStreams {
             removeSubscriber(evicted);
             evicted.close("this address or API key has more than its share of max_streams");
         }
-        return subscription.stream().addSubscriber(subscription.topic(), subscriber);
+        return subscription.starter().apply(subscriber);
     }
 
     public void removeSubscriber(Subscriber subscriber) {
         Subscription subscription = subscriptions.remove(subscriber);
         if (subscription != null) {
             quota.removeItem(subscriber);
-            subscription.stream().removeSubscriber(subscription.topic(), subscriber);
+            subscription.stopper().accept(subscriber);
         }
     }
 
     private void checkSources() {
         group.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkSources);
+        listStreams.values().removeIf(Broadcast::checkEnd);
+        fillStreams.checkStreams();
         List.copyOf(streamsByMarket.values())
                 .forEach(stream -> stream.getFeeds().checkSources(stream::isSourceUsed));
     }
@@ -98,10 +161,20 @@ public final class MarketStreams {
     @SuppressWarnings("FutureReturnValueIgnored") // The next period repeats a failed read.
     private void publishStates() {
         group.scheduleTask(TIMER_PERIOD_MS, this::publishStates);
-        if (streamsByMarket.values().stream().anyMatch(stream -> stream.isSourceUsed(Topic.Source.TIMER))) {
-            catalog.readMarkets()
-                    .thenAccept(markets -> markets.forEach(market ->
-                            getStream(market.getId()).publishState(market, statistics.apply(market.getId()))));
+        if (!listStreams.isEmpty()
+                || streamsByMarket.values().stream().anyMatch(stream -> stream.isSourceUsed(Topic.Source.TIMER))) {
+            catalog.readMarkets().thenAccept(this::publishMarkets);
         }
+    }
+
+    private void publishMarkets(List<Market> markets) {
+        markets.forEach(market -> getStream(market.getId()).publishState(market, statistics.apply(market.getId())));
+        Map.copyOf(listStreams).forEach((topic, stream) -> {
+            stream.recordProgress();
+            stream.publishEvent(Json.writeArray(markets.stream()
+                    .flatMap(market ->
+                            StateEvents.createEvent(topic, market, statistics.apply(market.getId()), clock.time())
+                                    .stream())));
+        });
     }
 }

@@ -22,15 +22,17 @@ public final class PublicData implements SessionListener {
     private final MarketCatalog catalog;
     private final Tickers tickers;
     private final MarketStreams streams;
+    private final FillStreams fillStreams;
 
     public PublicData(SessionGroup group, SessionOptions options, int maxStreams, EpochClock clock) {
 
         this.session = new AsyncSession(group, options, this);
         this.catalog = new MarketCatalog(session);
-        this.streams = new MarketStreams(group, session, catalog, this::findStatistics, maxStreams, clock);
-        this.tickers = new Tickers(
-                new AsyncSession(group, options.withSlot(Limits.BULK_OBSERVER_SLOT), new SessionListener() {}),
-                catalog);
+        var archiveSession =
+                new AsyncSession(group, options.withSlot(Limits.BULK_OBSERVER_SLOT), new SessionListener() {});
+        this.fillStreams = new FillStreams(session, archiveSession, catalog, clock);
+        this.streams = new MarketStreams(group, session, catalog, this::findStatistics, fillStreams, maxStreams, clock);
+        this.tickers = new Tickers(archiveSession, catalog);
         session.getSession().subscribe(FeedKind.FILLS, 0, 1);
     }
 
@@ -53,7 +55,10 @@ public final class PublicData implements SessionListener {
     @Override
     public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
         switch (feed) {
-            case FILLS -> tickers.addFill(Messages.wrapDecoder(fill, buffer, offset));
+            case FILLS -> {
+                tickers.addFill(Messages.wrapDecoder(fill, buffer, offset));
+                fillStreams.addFill(fill);
+            }
             case DEPTH -> {
                 Depth depth = Depth.decode(buffer, offset);
                 MarketStream stream = streams.getStream(depth.marketId());
@@ -87,12 +92,14 @@ public final class PublicData implements SessionListener {
     @Override
     public void onFillsProgress(long position) {
         tickers.recordFeedPosition(position);
+        fillStreams.recordFeedPosition(position);
     }
 
     @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
         if (feed == FeedKind.FILLS) {
             tickers.startBackfill();
+            fillStreams.handleGap();
         } else if (feed == FeedKind.MARKET) {
             streams.getStream(marketId).handleGap();
         }

@@ -91,6 +91,25 @@ public final class OrderEndpoints {
         });
     }
 
+    /** Each item is an amend of its own, with its own reply or error. */
+    public CompletableFuture<JsonNode> amendBatch(WebAccount account, Ticket ticket, Parameters parameters) {
+        return ticket.runSteps(parameters
+                        .getArray("batchOrders", MAX_BATCH_LENGTH)
+                        .valueStream()
+                        .<Function<Ticket, CompletableFuture<JsonNode>>>map(
+                                item -> itemTicket -> amendOrder(account, itemTicket, Parameters.fromJson(item)))
+                        .toList())
+                .thenCompose(replies -> OrderResults.collectBatch(replies.stream()));
+    }
+
+    /** Checks the parameters of an order, and sends nothing. */
+    public CompletableFuture<JsonNode> testOrder(WebAccount account, Parameters parameters) {
+        return catalog.resolveMarket(parameters.getText("symbol")).thenCompose(market -> {
+            var _ = OrderPlacements.parseOrder(parameters, 0, parameters, Dialect.ORDER, market);
+            return account.session.readStatistics().thenApply(_ -> Json.createObject());
+        });
+    }
+
     /** The result of an amend, and its order if a read has found that. */
     private record Amend(CommandResult result, Optional<OrderState> order) {}
 
@@ -261,6 +280,18 @@ public final class OrderEndpoints {
 
     public CompletableFuture<JsonNode> getOrder(WebAccount account, Parameters parameters) {
         return readOrder(account, parameters).thenApply(this::formatOrder);
+    }
+
+    public CompletableFuture<JsonNode> getOpenOrder(WebAccount account, Parameters parameters) {
+        long orderId = parameters.getLong("orderId", 0);
+        String clientOrderId = getClientOrderId(parameters);
+        return catalog.resolveMarket(parameters.getText("symbol"))
+                .thenCompose(market -> account.session
+                        .readOrder(orderId, clientOrderId)
+                        .thenApply(known ->
+                                formatOrder(requireOrder(known.filter(order -> order.marketId() == market.getId()
+                                        && order.status() != OrderStatus.FILLED
+                                        && order.status() != OrderStatus.CANCELLED)))));
     }
 
     public CompletableFuture<JsonNode> listOpenOrders(WebAccount account, Parameters parameters) {

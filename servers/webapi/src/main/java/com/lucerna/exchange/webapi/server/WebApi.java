@@ -15,6 +15,7 @@ import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.history.AccountHistoryEndpoints;
+import com.lucerna.exchange.webapi.history.CandleEndpoints;
 import com.lucerna.exchange.webapi.history.MarketHistoryEndpoints;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketEndpoints;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.JsonNode;
 
@@ -73,6 +75,12 @@ public final class WebApi {
         addMarketRoute("GET /fapi/v1/premiumIndex", markets::getPremiumIndex);
         addMarketRoute("GET /fapi/v1/openInterest", markets::getOpenInterest);
         addMarketRoute("GET /fapi/v1/leverageBracket", markets::getLeverageBrackets);
+        addPublic("GET /fapi/v1/fundingInfo", ALL_MARKETS_WEIGHT, _ -> markets.listFundingTerms());
+        addPublic("GET /fapi/v1/insuranceBalance", ALL_MARKETS_WEIGHT, markets::getInsuranceBalance);
+        addPublic("GET /sapi/v1/system/status", 1, _ -> markets.getSystemStatus());
+        addPublic("GET /sapi/v1/capital/config/getall", 1, _ -> markets.listCurrencies());
+        // CCXT asks for the pairs of spot margin trading when it loads the markets.
+        addPublic("GET /sapi/v1/margin/allPairs", 1, _ -> completedFuture(Json.createArray(Stream.empty())));
 
         var orders = new OrderEndpoints(accounts.getState().getCatalog());
         addCommand("POST /fapi/v1/order", orders::placeOrder);
@@ -80,6 +88,9 @@ public final class WebApi {
         addCommand("DELETE /fapi/v1/order", orders::cancelOrder);
         addSigned("GET /fapi/v1/order", orders::getOrder);
         addCommand("POST /fapi/v1/batchOrders", orders::placeBatch);
+        addCommand("PUT /fapi/v1/batchOrders", orders::amendBatch);
+        addSigned("POST /fapi/v1/order/test", orders::testOrder);
+        addSigned("GET /fapi/v1/openOrder", orders::getOpenOrder);
         addCommand("DELETE /fapi/v1/batchOrders", orders::cancelBatch);
         addCommand("DELETE /fapi/v1/allOpenOrders", orders::cancelAllOrders);
         addCommand("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
@@ -93,6 +104,9 @@ public final class WebApi {
         new AccountHistoryEndpoints(accounts.getState().getCatalog(), quoteAsset)
                 .getRoutes()
                 .forEach(this::addSigned);
+        new CandleEndpoints(publicData.getState())
+                .getRoutes()
+                .forEach((route, endpoint) -> addPublic(route, HISTORY_WEIGHT, endpoint));
         new MarketHistoryEndpoints(publicData.getState())
                 .getRoutes()
                 .forEach((route, endpoint) -> addPublic(route, HISTORY_WEIGHT, endpoint));

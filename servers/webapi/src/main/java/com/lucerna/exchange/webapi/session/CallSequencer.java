@@ -1,8 +1,10 @@
 package com.lucerna.exchange.webapi.session;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -50,6 +52,22 @@ public final class CallSequencer {
                 } finally {
                     submission.markDone();
                 }
+            });
+        }
+
+        /** Runs the steps of one call as calls of their own, in order. This call holds up later ones until it is released. */
+        public <T> CompletableFuture<List<CompletableFuture<T>>> runSteps(
+                List<Function<Ticket, CompletableFuture<T>>> steps) {
+            return waitForEarlierResults().thenApply(_ -> {
+                var sequencer = new CallSequencer();
+                return steps.stream()
+                        .map(step -> {
+                            Ticket ticket = sequencer.addCall(timeouts);
+                            return CompletableFuture.completedFuture(ticket)
+                                    .thenCompose(step)
+                                    .whenComplete((_, _) -> ticket.release());
+                        })
+                        .toList();
             });
         }
 

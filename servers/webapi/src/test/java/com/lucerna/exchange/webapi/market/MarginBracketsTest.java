@@ -54,9 +54,12 @@ final class MarginBracketsTest {
     }
 
     private static MarginBrackets createBrackets(List<MarketParameters.MarginTier> tiers) {
+        return new MarginBrackets(createMarket(tiers));
+    }
+
+    static Market createMarket(List<MarketParameters.MarginTier> tiers) {
         var parameters = new MarketParameters(
                 1, "TEST", 10_000_000, 1_000_000_000, 0, 0, 0, 0, 0, 0, 0, 0, 0, 100, 100, 100_000, 100, 0, 1, tiers);
-        return new MarginBrackets(
-                new Market(new MarketState(parameters, MarketMode.OPEN, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
+        return new Market(new MarketState(parameters, MarketMode.OPEN, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
     }
 }

@@ -10,8 +10,8 @@ class TradeStatisticsTest {
     void countsEachTradeOnceWhetherTheFeedOrACandleBringsIt() {
         var statistics = new TradeStatistics();
         statistics.addTrade(7, 130_000, 100, 1);
-        statistics.replaceMinute(new Candle(60_000, 90, 95, 80, 95, 10, 900, 0, 0, 2));
-        statistics.replaceMinute(new Candle(120_000, 99, 101, 99, 101, 7, 700, 0, 0, 3));
+        statistics.replaceMinute(new Candle(60_000, 90, 95, 80, 95, 10, 900, 0, 0, 2, 0, 0));
+        statistics.replaceMinute(new Candle(120_000, 99, 101, 99, 101, 7, 700, 0, 0, 3, 0, 0));
         statistics.addTrade(8, 179_999, 101, 2);
         statistics.addTrade(9, 180_000, 102, 100);
         statistics.addTrade(9, 180_000, 102, 100);
