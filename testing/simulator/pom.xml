@@ -19,6 +19,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <forkCount>0.0625C</forkCount>
           <!-- The injected faults make the servers log errors. -->
           <environmentVariables><LUCERNA_LOG_LEVEL>OFF</LUCERNA_LOG_LEVEL></environmentVariables>
         </configuration>
