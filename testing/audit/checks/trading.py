@@ -43,20 +43,25 @@ async def place_marker_order(context: Context) -> int:
     """Returns the next order id, by placing an order that neither trades nor rests."""
     async with context.open_session(GUARD_ACCOUNT, slot=0) as connection:
         command = protocol.encode_place(MARKET_IDS[0], protocol.BUY, protocol.IOC, PRICE_TICKS // 2, 1)
-        while (result := await connection.execute_command(command)).code != Code.OK:
+        while not (result := await connection.execute_command(command)).order_id:
             pass
     return result.order_id
 
 
 def check_order_ids(history: History, order_ids: range) -> None:
-    """P2, P10: order ids are consecutive, so each must belong to exactly one acknowledged order or quote."""
-    results = [result for _, result in _list_successes(history, Template.PLACE_ORDER)]
-    counts = Counter(result.order_id for result in results)
-    counts.update(order.order_id for order in history.web_orders)
+    """P2, P10: order ids are consecutive, so each must belong to exactly one result of an order or a mass quote."""
+    results = []
+    counts = Counter(order.order_id for order in history.web_orders)
+    for request in history.requests:
+        result = request.result
+        if result and result.order_id and (result.code == Code.OK or not result.status):
+            id_count = protocol.count_order_ids(request.command)
+            counts.update(range(result.order_id, result.order_id + id_count))
+            results += [result] if id_count else []
     if lost := sorted(order_id for order_id, count in counts.items() if count > 1 or order_id not in order_ids):
         history.report_violation("P2", f"count={len(lost)} acknowledged orders were lost, from order_id={lost[0]}")
     other_count = sum(order_id not in counts for order_id in order_ids)
-    history.check_equal("P2", "count of order ids that no result names", other_count, history.counters["placed_quotes"])
+    history.check_equal("P2", "count of order ids that no result names", other_count, 0)
     for earlier, later in itertools.pairwise(sorted(results, key=lambda result: result.order_id)):
         if later.position < earlier.position:
             history.report_violation("P2", f"order ids and positions disagree: {earlier} and {later}")

@@ -201,6 +201,13 @@ def encode_mass_quote(market_id: int, sides: Iterable[dict[int, int]]) -> bytes:
     return encode_message(12, struct.pack("<HB", market_id, 0), tail, version=4)
 
 
+def count_order_ids(command: bytes) -> int:
+    """Returns how many order ids a command takes: one for an order, and one for each level of a mass quote."""
+    if command[1] == Template.MASS_QUOTE:
+        return (len(command) - len(encode_mass_quote(0, ({}, {})))) // 8
+    return int(command[1] == Template.PLACE_ORDER)
+
+
 def encode_quote_protection(window_ms: int, max_notional: int) -> bytes:
     return encode_message(13, struct.pack("<B4q", 0, window_ms, 0, max_notional, 0), version=4)
 

@@ -54,7 +54,6 @@ class Quoter(Trader):
                     self._unowned_keys.remove(key)
                     expected_count, old_levels = expected_count + len(old_levels), {}
                 expected_count += max(len(levels), len(old_levels)) - len(levels.items() & old_levels.items())
-                self.history.counters["placed_quotes"] += max(0, len(levels) - len(old_levels))
                 self._ladders[key] = levels
         else:
             if command == protocol.SET_SESSION_SCOPE and self._unowned_keys is None:

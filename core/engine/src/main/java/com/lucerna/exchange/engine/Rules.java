@@ -297,6 +297,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    /** A command takes the order ids that it may need whatever its outcome, so that they are known before it executes. */
+    public boolean reservesOrderIds() {
+        return version >= RulesVersion.V5;
+    }
+
     public boolean hasRoutineScanSlices() {
         return version >= RulesVersion.V3;
     }

@@ -78,6 +78,12 @@ public final class HistoryChecker {
 
         /** Records the id of an accepted new order after {@link #checkResult}, and checks that ids follow the session order. */
         public void checkAcceptedOrder(long sequence, long orderId) {
+            checkTakenIds(sequence, orderId, 1);
+            acceptedOrders.addOrder(orderId, sequence, lastPosition);
+        }
+
+        /** The same for the {@code idCount} ids from {@code orderId} on that a rejected order or a mass quote has taken. */
+        public void checkTakenIds(long sequence, long orderId, int idCount) {
             if (sequence > lastPlaceSequence ? orderId <= lastOrderId : orderId >= lastOrderId) {
                 report(
                         Promise.P2,
@@ -85,12 +91,11 @@ public final class HistoryChecker {
                                 + " got orderId=" + lastOrderId);
             }
             lastPlaceSequence = sequence;
-            lastOrderId = orderId;
-            acceptedOrders.addOrder(orderId, sequence, lastPosition);
-            orderCount++;
-            orderIdSum += orderId;
+            lastOrderId = orderId + idCount - 1;
+            orderCount += idCount;
+            orderIdSum += (orderId + lastOrderId) * idCount / 2;
             minimumOrderId = Math.min(minimumOrderId, orderId);
-            maximumOrderId = Math.max(maximumOrderId, orderId);
+            maximumOrderId = Math.max(maximumOrderId, lastOrderId);
         }
 
         /** Checks the result of a cancel or an amend that named an order known to be closed. */

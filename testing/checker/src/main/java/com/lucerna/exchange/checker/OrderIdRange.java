@@ -1,7 +1,7 @@
 package com.lucerna.exchange.checker;
 
 /**
- * The order ids that clients were told of. The exchange numbers accepted orders consecutively, so over all clients the
+ * The order ids that clients were told of. Results name every id that the exchange has taken, so over all clients the
  * ids must be each number from {@code minimum} to {@code maximum} once. A missing id is an order that executed without
  * an acknowledgment; a repeated id means that the exchange forgot an acknowledged order. {@code sum} wraps around.
  */

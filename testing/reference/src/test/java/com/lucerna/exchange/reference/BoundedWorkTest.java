@@ -34,7 +34,7 @@ final class BoundedWorkTest extends ScenarioSupport {
         driver.depositCash(A, 1);
         assertThat(sendCommands(A, 1024, _ -> encodeStop(1))).containsOnly(ResultCode.OK);
         assertThat(placeSellStop(A, 1, 90).code()).isEqualTo(ResultCode.LIMIT_EXCEEDED);
-        driver.sendCommand(A, Commands.encodeCancel(1, ""));
+        driver.sendCommand(A, Commands.encodeCancel(2, ""));
         assertThat(placeSellStop(A, 1, 90).code()).isEqualTo(ResultCode.OK);
     }
 

@@ -19,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -163,6 +164,8 @@ public final class ClientSession {
             checker.checkResult(result.sequence(), result.position(), positionAtSend);
             if (isOrder && result.isOk()) {
                 checker.checkAcceptedOrder(result.sequence(), result.orderId());
+            } else if (isOrder && result.orderId() != 0 && result.status() == OrderStatus.NONE) {
+                checker.checkTakenIds(result.sequence(), result.orderId(), 1);
             }
             return CompletableFuture.completedFuture(result);
         });

@@ -301,7 +301,10 @@ public final class Trader {
         if (request.kind == Request.Kind.CLOSED_TARGET) {
             session.getChecker().checkClosedOrderResult(request.orderId, isAccepted);
         } else if (request.kind == Request.Kind.PLACE) {
-            request.orderId = result.orderId();
+            request.orderId = isAccepted ? result.orderId() : 0;
+            if (!isAccepted && result.orderId() != 0 && result.status() == OrderStatus.NONE) {
+                session.getChecker().checkTakenIds(result.sequence(), result.orderId(), 1);
+            }
             if (isAccepted) {
                 session.getChecker().checkAcceptedOrder(result.sequence(), request.orderId);
                 positionLots[marketIndex] +=

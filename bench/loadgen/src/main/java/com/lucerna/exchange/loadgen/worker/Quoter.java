@@ -42,6 +42,7 @@ final class Quoter implements SessionListener {
         long positionAtSend;
         int phaseIndex;
         int pendingCount;
+        int levelCount;
         boolean hasFailed;
     }
 
@@ -124,6 +125,7 @@ final class Quoter implements SessionListener {
                 + requoteCount / quoting.marketCount() % 2 * quoting.changedLevelCount();
         requoteCount++;
         encodeRequote(plan.getMarketId(marketIndex), centerTicks, distanceTicks);
+        requote.levelCount = 2 * Math.clamp(centerTicks - distanceTicks, 0, quoting.levelCount());
         int commandCount = commands.getCount();
         requote.pendingCount = commandCount;
         thread.getRecorder().addCount(requote.phaseIndex, Count.REQUOTES, 1);
@@ -167,11 +169,19 @@ final class Quoter implements SessionListener {
     public void onResult(ResultDecoder result) {
         Requote requote = requotesBySequence.remove(result.sequence());
         getSession().getChecker().checkResult(result.sequence(), result.position(), requote.positionAtSend);
+        if (result.orderId() != 0) {
+            getSession()
+                    .getChecker()
+                    .checkTakenIds(
+                            result.sequence(), result.orderId(), quoting.usesMassQuotes() ? requote.levelCount : 1);
+        }
         thread.getRecorder()
                 .addCount(
                         requote.phaseIndex,
                         Count.QUOTE_CHANGES,
-                        quoting.usesMassQuotes() ? result.value() : Long.signum(result.orderId()));
+                        quoting.usesMassQuotes()
+                                ? result.value()
+                                : result.code() == ResultCode.OK ? Long.signum(result.orderId()) : 0);
         recordOutcome(requote, result.code() != ResultCode.OK);
     }
 
@@ -203,9 +213,6 @@ final class Quoter implements SessionListener {
         }
         BookLedger ledger = thread.getHistory().getLedger();
         int marketIndex = plan.findMarketIndex(event.marketId());
-        if (!restingOrderIds.contains(event.orderId())) {
-            getSession().getChecker().checkAcceptedOrder(event.sequence(), event.orderId());
-        }
         if (event.status() != OrderStatus.OPEN) {
             if (restingOrderIds.remove(event.orderId())) {
                 ledger.recordClosed(marketIndex, event.orderId());

@@ -81,6 +81,9 @@ final class ExchangeState {
     /** The lapsed orders that this batch's orders removed beyond their step limits. */
     int extraRemovalCount;
 
+    /** By how many quotes this batch's mass quotes shrank their ladders, without those that shrank by at most 16. */
+    int quoteRemovalCount;
+
     /** The steps of the present command. */
     int workCount;
     /** The key that sent the present command. */
@@ -89,6 +92,7 @@ final class ExchangeState {
     void resetStepBudgets() {
         chargedSteps.clear();
         extraRemovalCount = 0;
+        quoteRemovalCount = 0;
     }
 
     Account ensureAccount(int accountId) {

@@ -68,6 +68,14 @@ final class OrderEntry {
         order.isFromWebApi = Arithmetic.isInRange(session.slot, 256, 32_767)
                 && !order.clientOrderId.isEmpty()
                 && state.hasRules(RulesVersion.V3);
+        if (!order.isFromWebApi && state.hasRules(RulesVersion.V5)) {
+            try {
+                return enterOrder(order);
+            } catch (Rejection rejection) {
+                return Outcome.describeRejection(rejection.getCode(), 0, rejection.getValue())
+                        .withOrderId(++state.lastOrderId);
+            }
+        }
         if (!order.isFromWebApi || !state.hasRules(RulesVersion.V4)) {
             return enterOrder(order);
         }

@@ -40,6 +40,10 @@ record Outcome(
                 Flag.NO);
     }
 
+    Outcome withOrderId(long newOrderId) {
+        return new Outcome(code, status, newOrderId, filledLots, remainingLots, value, reason, retryFlag);
+    }
+
     Outcome withDetails(OrderReason newReason, Flag newRetryFlag) {
         return new Outcome(code, status, orderId, filledLots, remainingLots, value, newReason, newRetryFlag);
     }

@@ -57,6 +57,20 @@ final class Quoting {
         command.bids().forEach(row -> bids.add(new Level(Side.BUY, row.priceTicks(), row.lots())));
         command.asks().forEach(row -> asks.add(new Level(Side.SELL, row.priceTicks(), row.lots())));
         require(bids.size() <= 64 && asks.size() <= 64, ResultCode.INVALID_PARAMETER);
+        long firstOrderId = state.lastOrderId + 1;
+        int levelCount = bids.size() + asks.size();
+        Outcome outcome;
+        try {
+            outcome = applyLadder(account, session, market, group, bids, asks);
+        } catch (Rejection rejection) {
+            outcome = Outcome.describeRejection(rejection.getCode(), 0, rejection.getValue());
+        }
+        state.lastOrderId = firstOrderId + levelCount - 1;
+        return outcome.withOrderId(levelCount == 0 ? 0 : firstOrderId);
+    }
+
+    private Outcome applyLadder(
+            Account account, Session session, Market market, QuoteGroup group, List<Level> bids, List<Level> asks) {
         List<Level> levels = Stream.concat(bids.stream(), asks.stream()).toList();
         require(
                 levels.stream().allMatch(level -> Arithmetic.isInRange(level.lots, 1, market.parameters.maxOrderLots)),
@@ -73,6 +87,10 @@ final class Quoting {
         List<Order> quotes = account.findRestingOrders(market)
                 .filter(order -> group.equals(order.quoteGroup) && !order.isVoided && !order.isInvalidatedByGroup)
                 .toList();
+        if (quotes.size() - levels.size() > 16) {
+            require(state.quoteRemovalCount < 32_768, ResultCode.LIMIT_EXCEEDED);
+            state.quoteRemovalCount += quotes.size() - levels.size();
+        }
         List<Order> unusedQuotes = new ArrayList<>(quotes);
         assignQuotes(
                 levels,

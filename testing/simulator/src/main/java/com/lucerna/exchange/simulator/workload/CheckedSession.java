@@ -152,6 +152,11 @@ final class CheckedSession implements SessionListener {
             report(Promise.P2, "sequence=" + result.sequence() + " was sent once and got code=" + result.code());
         } else {
             checker.checkResult(result.sequence(), result.position(), request.positionAtSend);
+            if (result.code() != ResultCode.OK
+                    && result.code() != ResultCode.INVALID_PARAMETER
+                    && result.orderId() != 0) {
+                checker.checkTakenIds(result.sequence(), result.orderId(), 1);
+            }
             checks.gaps.recordAcknowledgment();
             request.handler.accept(result);
         }

@@ -132,9 +132,14 @@ public final class OrderCommands {
         if (market == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        return (attributes & OrderRecord.FROM_WEB_API) != 0 && state.getRules().deduplicatesWebOrders()
-                ? placeWebOrder(message, accountId, market, attributes, clientOrderId)
-                : checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
+        if ((attributes & OrderRecord.FROM_WEB_API) != 0 && state.getRules().deduplicatesWebOrders()) {
+            return placeWebOrder(message, accountId, market, attributes, clientOrderId);
+        }
+        ResultCode code = checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
+        if (code != ResultCode.OK && state.getRules().reservesOrderIds()) {
+            result.setOrderId(GlobalRecord.LAST_ORDER_ID.add(global, 1));
+        }
+        return code;
     }
 
     private ResultCode describeDuplicate(long message, int accountId, long order) {

@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.QuoteGroups;
@@ -28,6 +29,7 @@ public final class QuoteCommands {
     private final Matcher matcher;
     private final OrderRemover remover;
     private final CommandResult result;
+    private final StepBudget budget;
     private final QuoteChecks checks;
     private final LadderSide bids;
     private final LadderSide asks;
@@ -48,6 +50,7 @@ public final class QuoteCommands {
         this.matcher = matcher;
         this.remover = remover;
         this.result = result;
+        this.budget = budget;
         checks = new QuoteChecks(state, margin, remover, budget, counters, orders.entryChecks.risk);
         bids = new LadderSide(Sides.BUY, state.ownedOrders);
         asks = new LadderSide(Sides.SELL, state.ownedOrders);
@@ -61,17 +64,29 @@ public final class QuoteCommands {
         if (command.groupId() >= QuoteLimits.GROUP_COUNT || !tryLoadLevels(command)) {
             return ResultCode.INVALID_PARAMETER;
         }
+        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(state.global);
+        int levelCount = bids.levelCount + asks.levelCount;
+        result.setOrderId(levelCount == 0 ? 0 : lastOrderId + 1);
+        ResultCode code = applyLadder(session, accountId, command.groupId(), market);
+        GlobalRecord.LAST_ORDER_ID.set(state.global, lastOrderId + levelCount);
+        return code;
+    }
+
+    private ResultCode applyLadder(long session, int accountId, int groupId, Market market) {
         ResultCode code = QuoteChecks.checkTerms(bids, asks, market);
         if (code != ResultCode.OK) {
             return code;
         }
-        int groupKey = QuoteGroups.computeKey(accountId, command.groupId());
+        int groupKey = QuoteGroups.computeKey(accountId, groupId);
         int sessionId = SessionRecord.getOwnerId(session, /* hasTrigger= */ false);
         long group = groups.getGroup(groupKey);
         long position = state.accounts.getPosition(accountId, market.id);
         bids.planChanges(group, position, market.id, sessionId);
         asks.planChanges(group, position, market.id, sessionId);
         int addedCount = bids.addedCount + asks.addedCount;
+        if (!budget.claimQuoteRemovals(-addedCount)) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
         code = checks.checkEntry(bids, accountId, groupKey, market, addedCount);
         if (code == ResultCode.OK) {
             code = checks.checkEntry(asks, accountId, groupKey, market, addedCount);

@@ -12,6 +12,8 @@ public final class StepBudget {
     /** A removal has two events, so these emit less than the batch's steps can. */
     private static final int BATCH_EXTRA_REMOVALS = 32_768;
 
+    private static final int BATCH_QUOTE_REMOVALS = 32_768;
+
     private final ExchangeState state;
     // The charged orders of the batch.
     private final int[] accountIds = new int[BATCH_STEPS / FREE_ORDER_STEPS];
@@ -19,6 +21,7 @@ public final class StepBudget {
     private int orderCount;
     private int totalStepCount;
     private int extraRemovalCount;
+    private int quoteRemovalCount;
 
     public StepBudget(ExchangeState state) {
         this.state = state;
@@ -28,6 +31,7 @@ public final class StepBudget {
         orderCount = 0;
         totalStepCount = 0;
         extraRemovalCount = 0;
+        quoteRemovalCount = 0;
     }
 
     /** Returns whether an order may remove one more lapsed order beyond its step limit, and counts that removal. */
@@ -37,6 +41,19 @@ public final class StepBudget {
         }
         extraRemovalCount++;
         return true;
+    }
+
+    /**
+     * Returns whether a mass quote may have {@code count} fewer quotes than before, and charges that. Its other changes are
+     * bounded by its length.
+     */
+    boolean claimQuoteRemovals(int count) {
+        if (count <= FREE_ORDER_STEPS) {
+            return true;
+        }
+        boolean hasBudget = quoteRemovalCount < BATCH_QUOTE_REMOVALS;
+        quoteRemovalCount += hasBudget ? count : 0;
+        return hasBudget;
     }
 
     /** Returns the most steps that the account's next order may take. */

@@ -61,6 +61,10 @@ public final class CommandResult {
         }
     }
 
+    public void setOrderId(long orderId) {
+        ResultRecord.ORDER_ID.set(record, orderId);
+    }
+
     public long getOrderId() {
         return ResultRecord.ORDER_ID.get(record);
     }
