@@ -12,6 +12,7 @@ public final class BatchList {
     /** The outputs after which {@link Engine#executeBatches} stops, because even an empty batch can emit megabytes. */
     public static final int MAX_OUTPUT_BYTES = 8 << 20;
 
+    private static final int PREFETCH_BYTES = 8 << 10;
     private static final int INITIAL_BATCH_CAPACITY = 64;
 
     private final UnsafeBuffer inputs = new UnsafeBuffer(new byte[4 << 10]);
@@ -64,6 +65,15 @@ public final class BatchList {
 
     public int getInputLength(int batchIndex) {
         return inputEnds[batchIndex] - getInputOffset(batchIndex);
+    }
+
+    /** Returns the index after the batches from {@code batchIndex} on that are worth one call of {@link Engine#prefetchBatches}. */
+    int findPrefetchEnd(int batchIndex) {
+        int endIndex = batchIndex + 1;
+        while (endIndex < batchCount && inputEnds[endIndex] - getInputOffset(batchIndex) <= PREFETCH_BYTES) {
+            endIndex++;
+        }
+        return endIndex;
     }
 
     public long getPosition(int batchIndex) {

@@ -34,8 +34,17 @@ public interface Engine extends AutoCloseable {
      */
     default int executeBatches(BatchList batches, OutputBuffer output) {
         int startLength = output.getLength();
+        int prefetchedCount = 0;
         int i = 0;
         for (; i < batches.getBatchCount() && output.getLength() - startLength < BatchList.MAX_OUTPUT_BYTES; i++) {
+            if (i == prefetchedCount) {
+                prefetchedCount = batches.findPrefetchEnd(i);
+                int offset = batches.getInputOffset(i);
+                // A single batch prefetches for itself.
+                if (prefetchedCount > i + 1) {
+                    prefetchBatches(batches.getInputs(), offset, batches.getInputOffset(prefetchedCount) - offset);
+                }
+            }
             execute(
                     batches.getPosition(i),
                     batches.getTimeMs(i),

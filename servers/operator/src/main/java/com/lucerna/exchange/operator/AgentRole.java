@@ -8,6 +8,8 @@ public enum AgentRole {
     /** The same for every second gateway, because one thread saturates in a burst. */
     SECOND_ORDER_PORT,
     ENGINE,
+    /** Hashes the outputs of a replay. */
+    HASHER,
     FEED,
     /** Blocks on the snapshot volume. */
     SNAPSHOT,

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator;
 
+import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.consensus.RaftConfig;
 import com.lucerna.exchange.consensus.RaftCore;
@@ -71,6 +72,7 @@ final class ConsensusParts {
     final NanoClock clock;
     final RaftLog log;
     final Pipeline pipeline;
+    final HashStage hashStage;
     final PrefetchHints.Writer hints;
     final LogAppender appender;
     final Sequencer sequencer;
@@ -109,7 +111,8 @@ final class ConsensusParts {
         hints = pipeline.getHints().new Writer(log);
         logSpace = operatorLog.space();
         logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), runtime.epochClock(), clock);
-        replica = new Replica(spec, log, pipeline, snapshots, runtime.getWaker(AgentRole.ENGINE));
+        hashStage = new HashStage(pipeline, runtime.getWaker(AgentRole.HASHER), runtime.getWaker(AgentRole.CONSENSUS));
+        replica = new Replica(spec, log, pipeline, hashStage, snapshots, runtime.getWaker(AgentRole.ENGINE));
         gateways = new GatewayReachability(spec.listShardIds().size(), spec.getElectionTimeoutNs(), clock);
         standbys = new StandbyLinks(spec, log, replica, gateways, logClock, clock);
         peerProtocol = new PeerProtocol(spec, this);

@@ -96,6 +96,7 @@ public final class OperatorNode {
         agents.put(AgentRole.ORDER_PORT, orderNetworks.first().getAgent());
         agents.put(AgentRole.SECOND_ORDER_PORT, orderNetworks.second().getAgent());
         agents.put(AgentRole.ENGINE, engine);
+        agents.put(AgentRole.HASHER, consensus.hashStage);
         agents.put(AgentRole.FEED, feed);
         agents.put(AgentRole.SNAPSHOT, snapshots);
         agents.put(AgentRole.REGISTRY, registry);

@@ -1,47 +1,39 @@
 package com.lucerna.exchange.replay;
 
+import com.lucerna.exchange.operator.execution.Slot;
+import com.lucerna.exchange.operator.feed.RequestCounter;
+import org.agrona.DirectBuffer;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
-import com.lucerna.exchange.replication.snapshot.Futures;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.MemoryMaintainer;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.snapshot.StateEncoder;
-import com.lucerna.exchange.replication.state.BacklogPrefetcher;
 import com.lucerna.exchange.replication.state.ClusterChunk;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
-import com.lucerna.exchange.replication.state.OutputChain;
 import com.lucerna.exchange.replication.state.StateMachine;
 import java.io.PrintWriter;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Re-executes a recorded history, and compares each epoch's checkpoint with the expected one. Reading, executing and hashing run on three threads. */
+/** Re-executes a recorded history, and compares each epoch's checkpoint with the expected one. */
 final class Replayer {
-    private static final int GROUP_COUNT = 64;
-    private static final int MAX_UNHASHED_GROUP_COUNT = 16;
-
     private final ReplaySource history;
     private final LongFunction<Optional<Checkpoint>> expectedCheckpoints;
     private final PrintWriter out;
-    private volatile @Nullable String mismatch;
+    private final LogEntry executedEntry = new LogEntry();
+    private final UnsafeBuffer exchangeReply = new UnsafeBuffer(new byte[Engine.MAX_REPLY_LENGTH]);
+    private @Nullable String mismatch;
     private long messageCount;
     private long digestDurationNs;
     private long verifiedEpoch;
@@ -67,7 +59,7 @@ final class Replayer {
             long executionNs,
             @Nullable String mismatch) {}
 
-    /** Gets each entry that takes effect and its output records, in order, on the hashing thread. */
+    /** Gets each entry that takes effect and its output records, in order. */
     interface Observer {
         void observeEntry(LogEntry entry, byte[] outputs, int offset, int length);
     }
@@ -81,23 +73,17 @@ final class Replayer {
     /** Replays up to {@code lastPosition}. */
     Report replayHistory(long lastPosition, Observer observer) {
         RestoredEpoch start = history.loadStartState();
-        try (var machine = new StateMachine(start.cluster().copyState(), start.engine());
-                var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1);
-                ExecutorService reader = Executors.newSingleThreadExecutor();
-                ExecutorService hasher = Executors.newSingleThreadExecutor()) {
+        var machine = new StateMachine(start.cluster().copyState(), start.engine());
+        try (var pipeline = new ReplayPipeline(machine, start.cluster().getOutputHash(), slot -> checkSlot(slot, observer));
+                var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1)) {
             mismatch = history.findStartCheckpoint()
                     .map(checkpoint -> compareCheckpoint(checkpoint, "loaded"))
                     .orElse(null);
             verifiedCount = 0;
-            var chain = new OutputChain(start.cluster().getOutputHash());
             ReplaySource.Entries cursor = history.openEntries();
             long startNs = System.nanoTime();
-            executeGroups(
-                    machine,
-                    chain,
-                    group -> CompletableFuture.supplyAsync(() -> group.readEntries(cursor, lastPosition), reader),
-                    group -> CompletableFuture.supplyAsync(() -> hashOutputs(group, chain, observer), hasher));
-            ExchangeReplyDecoder exchange = queryExchange(machine.getEngine());
+            submitEntries(cursor, lastPosition, pipeline);
+            ExchangeReplyDecoder exchange = queryExchange(pipeline);
             return new Report(
                     machine.getState(),
                     exchange.maxAccountId(),
@@ -112,58 +98,41 @@ final class Replayer {
         }
     }
 
-    /** Each stage starts its work on a thread of its own, which takes the groups in order. */
-    private void executeGroups(
-            StateMachine machine,
-            OutputChain chain,
-            Function<EntryGroup, CompletableFuture<EntryGroup>> readStage,
-            Function<EntryGroup, CompletableFuture<EntryGroup>> hashStage) {
-        Deque<CompletableFuture<EntryGroup>> reading = new ArrayDeque<>();
-        Deque<CompletableFuture<EntryGroup>> hashing = new ArrayDeque<>();
-        for (int i = 0; i < GROUP_COUNT; i++) {
-            reading.add(readStage.apply(new EntryGroup()));
-        }
-        var prefetcher = new BacklogPrefetcher();
-        while (mismatch == null) {
-            EntryGroup group = Futures.awaitResult(reading.remove());
-            if (group.getSteps().isEmpty()) {
-                break;
-            }
-            group.executeEntries(machine, prefetcher);
-            hashing.add(hashStage.apply(group));
-            boolean hasEndedEpoch = group.hasEndedEpoch();
-            while (hashing.size() > (hasEndedEpoch ? 0 : MAX_UNHASHED_GROUP_COUNT)) {
-                reading.add(readStage.apply(Futures.awaitResult(hashing.remove())));
-            }
-            if (hasEndedEpoch && mismatch == null) {
-                mismatch = checkEpoch(machine, chain);
+    private void submitEntries(ReplaySource.Entries cursor, long lastPosition, ReplayPipeline pipeline) {
+        for (LogEntry entry; mismatch == null && (entry = cursor.readNextEntry()) != null && entry.getPosition() <= lastPosition; ) {
+            pipeline.submitSlot(Slot.Kind.ENTRY, entry.getBuffer(), entry.getOffset(), entry.getLength());
+            if (entry.getKind().isEpochEnd()) {
+                // The engine takes no snapshot while its last one is open.
+                pipeline.drainSlots();
             }
         }
-        hashing.forEach(Futures::awaitResult);
     }
 
-    private EntryGroup hashOutputs(EntryGroup group, OutputChain chain, Observer observer) {
-        for (EntryGroup.Step step : group.getSteps()) {
-            if (mismatch != null || !step.hasEffect) {
-                continue;
-            }
-            LogEntry entry = step.entry;
-            chain.appendOutputs(
-                    entry.getPosition(), step.timeMs, group.getOutputs(), step.outputOffset, step.outputLength);
-            observer.observeEntry(entry, group.getOutputs(), step.outputOffset, step.outputLength);
-            messageCount += step.requestCount;
-            if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
-                    && entry.getExpectedHashPrefix() != chain.getHashPrefix()) {
-                mismatch = "the output hash at position=" + entry.getPosition()
-                        + " differs from the one that the previous cluster verified";
-            }
+    private void checkSlot(Slot slot, Observer observer) {
+        DirectBuffer output = slot.getOutput();
+        if (slot.kind == Slot.Kind.QUERY) {
+            exchangeReply.putBytes(0, output, 0, output.capacity());
         }
-        return group;
+        if (mismatch != null || !slot.hasEffect) {
+            return;
+        }
+        LogEntry entry = executedEntry.wrap(slot.getInput(), 0, slot.inputLength);
+        observer.observeEntry(entry, output.byteArray(), output.wrapAdjustment(), output.capacity());
+        messageCount += RequestCounter.countRequests(entry);
+        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH && entry.getExpectedHashPrefix() != slot.getHashPrefix()) {
+            mismatch = "the output hash at position=" + entry.getPosition()
+                    + " differs from the one that the previous cluster verified";
+        } else if (slot.frozenEngine != null && slot.frozenCluster != null) {
+            mismatch = checkEpoch(new FrozenEpoch(
+                    new LogAddress(slot.frozenCluster.getGeneration(), 0, 0),
+                    new ClusterChunk(slot.frozenCluster, slot.outputHash),
+                    slot.frozenEngine));
+        }
     }
 
-    private @Nullable String checkEpoch(StateMachine machine, OutputChain chain) {
+    private @Nullable String checkEpoch(FrozenEpoch epoch) {
         long startNs = System.nanoTime();
-        StateEncoder.EncodedState state = encodeState(machine, chain);
+        StateEncoder.EncodedState state = encodeState(epoch);
         String difference = state.violations().isEmpty()
                 ? compareCheckpoint(state.manifest().getCheckpoint(), "reproduced")
                 : "the audit of epoch=" + state.manifest().getEpoch() + " failed: "
@@ -172,18 +141,13 @@ final class Replayer {
         return difference;
     }
 
-    private StateEncoder.EncodedState encodeState(StateMachine machine, OutputChain chain) {
-        try (FrozenState frozen = machine.getEngine().freeze()) {
-            var encoder = new StateEncoder(new FrozenEpoch(
-                    new LogAddress(machine.getState().getGeneration(), 0, 0),
-                    new ClusterChunk(machine.getState(), chain.copyHash()),
-                    frozen));
-            var buffer = new ExpandableArrayBuffer();
-            while (encoder.encodeNextChunk(buffer) != null) {
-                // The encoder keeps each chunk's hash, and the bytes are not needed.
-            }
-            return encoder.finishEncoding(history.getExchangeId());
+    private StateEncoder.EncodedState encodeState(FrozenEpoch epoch) {
+        var encoder = new StateEncoder(epoch);
+        var buffer = new ExpandableArrayBuffer();
+        while (encoder.encodeNextChunk(buffer) != null) {
+            // The encoder keeps each chunk's hash, and the bytes are not needed.
         }
+        return encoder.finishEncoding(history.getExchangeId());
     }
 
     private @Nullable String compareCheckpoint(Checkpoint actual, String matchStatus) {
@@ -201,12 +165,11 @@ final class Replayer {
         return null;
     }
 
-    private static ExchangeReplyDecoder queryExchange(Engine engine) {
+    private ExchangeReplyDecoder queryExchange(ReplayPipeline pipeline) {
         var query = new MessageListWriter();
         query.end(query.begin(new ExchangeQueryEncoder()));
-        var reply = new UnsafeBuffer(new byte[Engine.MAX_REPLY_LENGTH]);
-        engine.query(
-                0, query.getBuffer(), MessageList.LENGTH_BYTES, query.getLength() - MessageList.LENGTH_BYTES, reply, 0);
-        return Messages.wrapDecoder(new ExchangeReplyDecoder(), reply, 0);
+        pipeline.submitSlot(Slot.Kind.QUERY, query.getBuffer(), MessageList.LENGTH_BYTES, query.getLength() - MessageList.LENGTH_BYTES);
+        pipeline.drainSlots();
+        return Messages.wrapDecoder(new ExchangeReplyDecoder(), exchangeReply, 0);
     }
 }

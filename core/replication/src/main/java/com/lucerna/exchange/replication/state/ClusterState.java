@@ -139,6 +139,14 @@ public final class ClusterState {
         return entry.getPosition() == position + 1 && entry.getGeneration() == generation && isAllowed(entry);
     }
 
+    /** Returns whether {@code entry} is a batch that would take effect after {@code batchCount} further batches. */
+    boolean isContinuedByBatch(LogEntry entry, int batchCount) {
+        return entry.getKind() == EntryKind.BATCH
+                && entry.getPosition() == position + batchCount + 1
+                && entry.getGeneration() == generation
+                && isAllowed(entry);
+    }
+
     /** Returns whether entries lie between this state and {@code entry}, so that a later snapshot is needed. */
     public boolean isMissingEntriesBefore(LogEntry entry) {
         return entry.getPosition() > position + 1 && entry.getGeneration() >= generation;

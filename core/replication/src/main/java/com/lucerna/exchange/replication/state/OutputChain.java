@@ -1,10 +1,11 @@
 package com.lucerna.exchange.replication.state;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import com.lucerna.exchange.checkpoint.Digest;
 import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -13,6 +14,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class OutputChain {
     public static final int HASH_BYTES = 32;
+
+    private static final VarHandle LITTLE_ENDIAN_LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final MessageDigest digest = Digest.createSha256();
     private final byte[] linkBytes = new byte[HASH_BYTES + 2 * Long.BYTES];
@@ -49,19 +52,22 @@ public final class OutputChain {
         }
     }
 
-    /** Returns a view of the current hash, which changes with the chain. */
-    public DirectBuffer getHash() {
-        return hash;
-    }
-
     public byte[] copyHash() {
         byte[] copy = new byte[HASH_BYTES];
-        hash.getBytes(0, copy);
+        copyHash(copy);
         return copy;
+    }
+
+    public void copyHash(byte[] target) {
+        hash.getBytes(0, target);
+    }
+
+    public static long getHashPrefix(byte[] hash) {
+        return (long) LITTLE_ENDIAN_LONGS.get(hash, 0);
     }
 
     /** Returns the first 8 bytes of the hash, little endian. */
     public long getHashPrefix() {
-        return hash.getLong(0, ByteOrder.LITTLE_ENDIAN);
+        return getHashPrefix(linkBytes);
     }
 }

@@ -1,5 +1,9 @@
 package com.lucerna.exchange.replication.state;
 
+import com.lucerna.exchange.engine.BatchList;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 
@@ -25,8 +29,8 @@ public final class StateMachine implements AutoCloseable {
         }
         EntryKind kind = entry.getKind();
         // The old cluster executes COMMIT without knowing the new rules, so the engine switches at the next entry.
-        if (kind != EntryKind.COMMIT && engine.getRulesVersion() != state.getRulesVersion()) {
-            engine.setRulesVersion(state.getRulesVersion());
+        if (kind != EntryKind.COMMIT) {
+            updateRulesVersion();
         }
         if (kind == EntryKind.BATCH) {
             engine.execute(
@@ -38,6 +42,42 @@ public final class StateMachine implements AutoCloseable {
                     output);
         }
         return true;
+    }
+
+    /**
+     * Applies consecutive batches in one call of the engine, and returns their count, which is 0 unless the next entry is a batch
+     * that takes effect. {@code batches} then has their positions, log times and output ends.
+     *
+     * @param entryByDistance returns the next entry for 0 and the later ones for higher values, or null after the last
+     * @param maxInputBytes the size at which no further batch is added
+     */
+    public int applyBatches(
+            IntFunction<@Nullable LogEntry> entryByDistance, long maxInputBytes, BatchList batches, OutputBuffer output) {
+        batches.clear();
+        long timeMs = state.getTimeMs();
+        for (LogEntry entry;
+                batches.getInputBytes() < maxInputBytes
+                        && (entry = entryByDistance.apply(batches.getBatchCount())) != null
+                        && state.isContinuedByBatch(entry, batches.getBatchCount()); ) {
+            timeMs = Math.max(timeMs, entry.getTimeMs());
+            batches.addBatch(
+                    entry.getPosition(), timeMs, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        }
+        if (batches.getBatchCount() == 0) {
+            return 0;
+        }
+        updateRulesVersion();
+        int batchCount = engine.executeBatches(batches, output);
+        for (int distance = 0; distance < batchCount; distance++) {
+            state.applyEntry(Objects.requireNonNull(entryByDistance.apply(distance)));
+        }
+        return batchCount;
+    }
+
+    private void updateRulesVersion() {
+        if (engine.getRulesVersion() != state.getRulesVersion()) {
+            engine.setRulesVersion(state.getRulesVersion());
+        }
     }
 
     public ClusterState getState() {

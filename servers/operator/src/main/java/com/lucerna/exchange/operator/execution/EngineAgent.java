@@ -1,5 +1,8 @@
 package com.lucerna.exchange.operator.execution;
 
+import com.lucerna.exchange.engine.BatchList;
+import com.lucerna.exchange.engine.OutputBuffer;
+import java.util.Objects;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.state.BacklogPrefetcher;
@@ -20,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class EngineAgent implements Agent {
     private static final int MAX_SLOTS_PER_FEED_QUERY = 16;
 
-    /** With this many slots waiting, the consensus agent's poll in each millisecond spares this thread a system call. */
-    private static final int MIN_REPLAY_BACKLOG_COUNT = 512;
+    /** A shorter run of batches executes one at a time, so that each result leaves at once. */
+    private static final int MIN_RUN_BYTES = 16 << 10;
+    /** A run is this fraction of the backlog, so that the later stages work meanwhile. */
+    private static final int RUNS_PER_BACKLOG = 4;
 
     private static final long GAUGE_INTERVAL_NS = 50_000_000;
 
     private final Pipeline pipeline;
     private final PrefetchHints.Reader hints;
-    private final SlotPrefetcher slotPrefetcher;
     private final FeedQueries feedQueries;
     private final NanoClock clock;
     private final Runnable wakeConsensus;
@@ -38,6 +42,7 @@ public final class EngineAgent implements Agent {
     @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated at each use.
     private final IntFunction<@Nullable LogEntry> entryByDistance = this::peekEntry;
 
+    private final BatchList batches = new BatchList();
     private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
     private final Histogram executionNs;
     private final Histogram checkpointStallNs;
@@ -54,7 +59,6 @@ public final class EngineAgent implements Agent {
             Pipeline pipeline, FeedQueries feedQueries, NanoClock clock, Runnable wakeConsensus, Metrics metrics) {
         this.pipeline = pipeline;
         hints = pipeline.getHints().new Reader();
-        slotPrefetcher = new SlotPrefetcher(pipeline);
         this.feedQueries = feedQueries;
         this.clock = clock;
         this.wakeConsensus = wakeConsensus;
@@ -70,14 +74,11 @@ public final class EngineAgent implements Agent {
     public int doWork() {
         int workCount = 0;
         for (Slot slot; workCount < MAX_SLOTS_PER_FEED_QUERY && (slot = pipeline.peekUnexecuted()) != null; ) {
-            slotPrefetcher.prefetchSlots();
-            executeSlot(slot);
-            executedIndex = slot.index;
-            pipeline.markExecuted();
-            if (pipeline.peekUnexecuted(MIN_REPLAY_BACKLOG_COUNT) == null) {
-                wakeConsensus.run();
-            }
-            workCount++;
+            int slotCount = executeSlots(slot);
+            executedIndex = getWaitingSlot(slotCount - 1).index;
+            pipeline.markExecuted(slotCount);
+            wakeConsensus.run();
+            workCount += slotCount;
         }
         areGaugesStale |= workCount > 0;
         if (areGaugesStale) {
@@ -113,21 +114,68 @@ public final class EngineAgent implements Agent {
         return checkpointStallNs.getMaximum();
     }
 
-    private void executeSlot(Slot slot) {
+    /** Executes {@code slot}, and with a backlog also the batches that follow it. Returns the number of slots. */
+    private int executeSlots(Slot slot) {
         slot.hasEffect = false;
+        slot.hasEngineStatus = false;
         if (slot.kind == Slot.Kind.LOAD) {
             replaceMachine(slot.machine);
             slot.machine = null;
         }
         StateMachine current = machine;
         if (current == null) {
-            return;
+            return 1;
         }
+        OutputBuffer output = pipeline.claimOutputBlock();
+        int batchCount = applyBatches(current, slot, output);
+        if (batchCount > 0) {
+            recordEngineStatus(current, getWaitingSlot(batchCount - 1));
+            return batchCount;
+        }
+        int startOffset = output.getLength();
         if (slot.kind == Slot.Kind.ENTRY) {
-            applyEntry(current, slot);
+            applyEntry(current, slot, output);
         } else if (slot.kind == Slot.Kind.QUERY) {
-            slot.putInput(reply, 0, runQuery(current, slot.accountId, slot.getInput(), slot.inputLength));
+            output.appendBytes(reply, 0, runQuery(current, slot.accountId, slot.getInput(), slot.inputLength));
         }
+        slot.setOutput(output, startOffset, output.getLength());
+        recordEngineStatus(current, slot);
+        return 1;
+    }
+
+    /** Executes a run of batches from {@code first} on if the backlog is long enough, and returns their count. */
+    private int applyBatches(StateMachine current, Slot first, OutputBuffer output) {
+        long runBytes = Math.max(first.inputLength, pipeline.getUnexecutedInputBytes() / RUNS_PER_BACKLOG);
+        if (runBytes < MIN_RUN_BYTES) {
+            return 0;
+        }
+        long startNs = clock.nanoTime();
+        int startOffset = output.getLength();
+        int batchCount = current.applyBatches(entryByDistance, runBytes - LogEntry.HEADER_BYTES, batches, output);
+        if (batchCount == 0) {
+            return 0;
+        }
+        long meanNs = (clock.nanoTime() - startNs) / batchCount;
+        executionNs.recordValue(meanNs);
+        for (int distance = 0; distance < batchCount; distance++) {
+            Slot slot = getWaitingSlot(distance);
+            slot.hasEffect = true;
+            slot.hasEngineStatus = false;
+            slot.executionNs = meanNs;
+            slot.position = batches.getPosition(distance);
+            slot.timeMs = batches.getTimeMs(distance);
+            slot.setOutput(output, startOffset, batches.getOutputEnd(distance));
+            startOffset = batches.getOutputEnd(distance);
+        }
+        return batchCount;
+    }
+
+    private Slot getWaitingSlot(int distance) {
+        return Objects.requireNonNull(pipeline.peekUnexecuted(distance));
+    }
+
+    private static void recordEngineStatus(StateMachine current, Slot slot) {
+        slot.hasEngineStatus = true;
         Engine engine = current.getEngine();
         slot.position = current.getState().getPosition();
         slot.timeMs = current.getState().getTimeMs();
@@ -140,10 +188,10 @@ public final class EngineAgent implements Agent {
         slot.epochSchedule = engine.getEpochSchedule();
     }
 
-    private void applyEntry(StateMachine current, Slot slot) {
+    private void applyEntry(StateMachine current, Slot slot, OutputBuffer output) {
         long startNs = clock.nanoTime();
         prefetcher.prefetchEntries(current.getEngine(), entryByDistance);
-        slot.hasEffect = current.applyEntry(entry.wrap(slot.getInput(), 0, slot.inputLength), slot.getOutput());
+        slot.hasEffect = current.applyEntry(entry.wrap(slot.getInput(), 0, slot.inputLength), output);
         slot.executionNs = clock.nanoTime() - startNs;
         if (!slot.hasEffect || !entry.getKind().isEpochEnd()) {
             executionNs.recordValue(slot.executionNs);
@@ -210,7 +258,7 @@ public final class EngineAgent implements Agent {
 
     @Override
     public void onClose() {
-        for (Slot slot; (slot = pipeline.peekUnexecuted(0)) != null; pipeline.markExecuted()) {
+        for (Slot slot; (slot = pipeline.peekUnexecuted(0)) != null; pipeline.markExecuted(1)) {
             if (slot.kind == Slot.Kind.LOAD) {
                 replaceMachine(slot.machine);
             }

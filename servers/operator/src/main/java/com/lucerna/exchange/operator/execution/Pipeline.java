@@ -1,44 +1,45 @@
 package com.lucerna.exchange.operator.execution;
 
-import java.util.ArrayDeque;
+import com.lucerna.exchange.engine.OutputBuffer;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ring of slots that pass five stages in order, without being copied: submitted (consensus agent), executed (engine
- * agent), hashed and released (consensus agent), and published (feed agent). Each stage has a {@code peek} method, which
- * returns its next slot if the previous stage is done with it, and a {@code mark} method, which passes that slot on.
+ * A ring of slots that pass five stages in order, without being copied: submitted (consensus agent), executed ({@link EngineAgent}),
+ * hashed ({@link HashStage}), released (consensus agent), and published (feed agent). Each stage has a {@code peek} method, which
+ * returns its next slot if the previous stage is done with it, and a {@code mark} method, which passes that slot on. Live
+ * execution, a restart, a new cluster's catch-up and an offline replay all use it.
  */
 public final class Pipeline {
-    private static final int INITIAL_BUFFER_BYTES = 1024;
-    /** Bounds the pool. Each pooled buffer is also limited to this size divided by the number of slots in use. */
-    private static final long MAX_POOLED_BYTES = 128L << 20;
-
     private static final long MAX_UNHASHED_INPUT_BYTES = 2 << 20;
 
     private static final long MAX_UNRELEASED_OUTPUT_BYTES = 128L << 20;
-    /** Execution waits while this much output is unpublished, so the ring holds at most this and one entry's more. */
+    /** Execution waits while this much output is unpublished, so the ring holds at most this and one call's more. */
     static final long MAX_UNPUBLISHED_OUTPUT_BYTES = MAX_UNRELEASED_OUTPUT_BYTES + (32L << 20);
 
     private final Slot[] slots;
     private final int indexMask;
     private final Cursor submitted = new Cursor();
     private final Cursor executed = new Cursor();
+    private final Cursor chained = new Cursor();
     private final Cursor released = new Cursor();
     private final Cursor published = new Cursor();
 
     private final Cursor executedOutputBytes = new Cursor();
     private final Cursor publishedOutputBytes = new Cursor();
+    private final BlockPool inputBlocks = new BlockPool(published);
+    private final BlockPool outputBlocks = new BlockPool(published);
     private final PrefetchHints hints = new PrefetchHints();
 
     // The consensus agent's own state, in a separate object so that its writes do not evict the fields above.
     private final Accounting accounting = new Accounting();
 
     private static final class Accounting {
-        final ArrayDeque<Slot.Buffers> pool = new ArrayDeque<>();
-        final Slot.Buffers placeholder = Slot.Buffers.create(0);
         long hashedCount;
         long reclaimedCount;
-        long pooledBytes;
+        long submittedInputBytes;
+        long hashedOutputBytes;
         long unhashedInputBytes;
         long unreleasedOutputBytes;
     }
@@ -48,7 +49,7 @@ public final class Pipeline {
         slots = new Slot[slotCount];
         indexMask = slotCount - 1;
         for (int i = 0; i < slotCount; i++) {
-            slots[i] = new Slot(accounting.placeholder);
+            slots[i] = new Slot();
         }
     }
 
@@ -61,22 +62,28 @@ public final class Pipeline {
         reclaimSlots();
         long submittedCount = submitted.getValue();
         return submittedCount - accounting.reclaimedCount < slots.length
-                && submittedCount - accounting.hashedCount < slots.length / 8
+                && submittedCount - accounting.hashedCount < slots.length / 4
                 && accounting.unhashedInputBytes < MAX_UNHASHED_INPUT_BYTES;
     }
 
     /** Returns an empty slot to fill in and {@link #markSubmitted}. Requires {@link #canSubmit()}. */
     public Slot claimSlot(Slot.Kind kind, long index, long term) {
         Slot slot = getSlot(submitted.getValue());
-        Slot.Buffers pooled = accounting.pool.pollLast();
-        accounting.pooledBytes -= pooled == null ? 0 : pooled.getCapacityBytes();
-        slot.buffers = pooled == null ? Slot.Buffers.create(INITIAL_BUFFER_BYTES) : pooled;
-        slot.getOutput().clear();
         slot.kind = kind;
         slot.index = index;
         slot.term = term;
         slot.inputLength = 0;
+        slot.precedingInputBytes = accounting.submittedInputBytes;
         return slot;
+    }
+
+    /** Copies the input of the slot that was just claimed. */
+    public void putInput(Slot slot, DirectBuffer source, int offset, int length) {
+        OutputBuffer block = inputBlocks.claimBlock(submitted.getValue());
+        block.appendBytes(source, offset, length);
+        slot.input.wrap(block.getArray(), block.getLength() - length, length);
+        slot.inputLength = length;
+        accounting.submittedInputBytes += length;
     }
 
     public void markSubmitted(Slot slot) {
@@ -102,31 +109,64 @@ public final class Pipeline {
         return peekSlot(executed.getValue() + distance, submitted.getValue());
     }
 
-    /** Fills {@code group} with the slots from sequence number {@code first}, and returns true, if that many are submitted. */
-    boolean tryPeekSubmitted(long first, Slot[] group) {
-        if (submitted.getValue() - first < group.length) {
-            return false;
-        }
-        for (int i = 0; i < group.length; i++) {
-            group[i] = getSlot(first + i);
-        }
-        return true;
+    /** Returns the input bytes of the slots that wait for the engine. Requires that there is one. */
+    long getUnexecutedInputBytes() {
+        Slot last = getSlot(submitted.getValue() - 1);
+        return last.precedingInputBytes + last.inputLength - getSlot(executed.getValue()).precedingInputBytes;
     }
 
-    public void markExecuted() {
-        executedOutputBytes.add(getSlot(executed.getValue()).getOutput().getLength());
-        executed.increment();
+    /** Returns the buffer to which the engine appends the outputs of the next slots; see {@link Slot#setOutput}. */
+    public OutputBuffer claimOutputBlock() {
+        return outputBlocks.claimBlock(executed.getValue());
     }
 
+    /** Passes on the next {@code slotCount} slots. */
+    public void markExecuted(int slotCount) {
+        long outputBytes = 0;
+        for (int distance = 0; distance < slotCount; distance++) {
+            outputBytes += getSlot(executed.getValue() + distance).getOutput().capacity();
+        }
+        executedOutputBytes.add(outputBytes);
+        executed.add(slotCount);
+    }
+
+    /** Returns the next slot whose output hash is to be computed, if its sequence number is below {@code endSequence}. */
+    @Nullable
+    Slot peekUnchained(long endSequence) {
+        return peekSlot(chained.getValue(), endSequence);
+    }
+
+    /** The slot has its output hash. */
+    public void markChained() {
+        chained.increment();
+    }
+
+    long getChainedCount() {
+        return chained.getValue();
+    }
+
+    long getUnhashedOutputBytes() {
+        return executedOutputBytes.getValue() - accounting.hashedOutputBytes;
+    }
+
+    /** Returns the next slot whose output hash the consensus agent has yet to check and record. */
     public @Nullable Slot peekUnhashed() {
-        return peekSlot(accounting.hashedCount, executed.getValue());
+        return peekSlot(accounting.hashedCount, chained.getValue());
+    }
+
+    /** At shutdown, closes the frozen views of the slots that are executed but not hashed. */
+    public void closeFrozenViews() {
+        for (long sequence = accounting.hashedCount; sequence < executed.getValue(); sequence++) {
+            CloseHelper.close(getSlot(sequence).frozenEngine);
+        }
     }
 
     public void markHashed(Slot slot) {
         if (slot.kind == Slot.Kind.ENTRY) {
             accounting.unhashedInputBytes -= slot.inputLength;
         }
-        accounting.unreleasedOutputBytes += slot.getOutput().getLength();
+        accounting.unreleasedOutputBytes += slot.getOutput().capacity();
+        accounting.hashedOutputBytes += slot.getOutput().capacity();
         accounting.hashedCount++;
     }
 
@@ -145,7 +185,7 @@ public final class Pipeline {
     }
 
     public void markReleased(Slot slot) {
-        accounting.unreleasedOutputBytes -= slot.getOutput().getLength();
+        accounting.unreleasedOutputBytes -= slot.getOutput().capacity();
         slot.queryLink = null;
         released.increment();
     }
@@ -155,7 +195,7 @@ public final class Pipeline {
     }
 
     public void markPublished() {
-        publishedOutputBytes.add(getSlot(published.getValue()).getOutput().getLength());
+        publishedOutputBytes.add(getSlot(published.getValue()).getOutput().capacity());
         published.increment();
     }
 
@@ -182,14 +222,7 @@ public final class Pipeline {
     private void reclaimSlots() {
         long publishedCount = published.getValue();
         while (accounting.reclaimedCount < publishedCount) {
-            long usedCount = submitted.getValue() - accounting.reclaimedCount;
-            Slot slot = getSlot(accounting.reclaimedCount++);
-            int capacityBytes = slot.buffers.getCapacityBytes();
-            if (capacityBytes <= Math.min(MAX_POOLED_BYTES / usedCount, MAX_POOLED_BYTES - accounting.pooledBytes)) {
-                accounting.pool.addLast(slot.buffers);
-                accounting.pooledBytes += capacityBytes;
-            }
-            slot.buffers = accounting.placeholder;
+            getSlot(accounting.reclaimedCount++).clearBuffers();
         }
     }
 

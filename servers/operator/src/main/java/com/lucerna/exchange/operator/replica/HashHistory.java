@@ -5,7 +5,6 @@ import com.lucerna.exchange.replication.state.OutputChain;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** This operator's output hash, input position and log time after each of the most recent log indexes. */
@@ -32,11 +31,11 @@ public final class HashHistory {
     }
 
     /** Records {@code index}, which follows the last one unless the history is empty. */
-    void appendHash(long index, long position, long timeMs, DirectBuffer hash) {
+    void appendHash(long index, long position, long timeMs, byte[] hash) {
         firstIndex = lastIndex < 0 ? index : Math.max(firstIndex, index - capacity + 1);
         lastIndex = index;
         int offset = getHashOffset(index);
-        records.putBytes(offset, hash, 0, OutputChain.HASH_BYTES);
+        records.putBytes(offset, hash);
         records.putLong(offset + POSITION_OFFSET, position);
         records.putLong(offset + TIME_OFFSET, timeMs);
     }

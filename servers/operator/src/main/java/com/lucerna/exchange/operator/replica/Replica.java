@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.replica;
 
+import com.lucerna.exchange.operator.execution.HashStage;
+import com.lucerna.exchange.replication.state.OutputChain;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
@@ -50,7 +52,7 @@ public final class Replica {
 
     private long requiredPosition;
 
-    public Replica(OperatorSpec spec, RaftLog log, Pipeline pipeline, SnapshotService snapshots, Runnable wakeEngine) {
+    public Replica(OperatorSpec spec, RaftLog log, Pipeline pipeline, HashStage hashStage, SnapshotService snapshots, Runnable wakeEngine) {
         this.generation = spec.getGeneration();
         this.pipeline = pipeline;
         this.logReader = log.openReader();
@@ -58,7 +60,7 @@ public final class Replica {
         this.wakeEngine = wakeEngine;
         controlEntries = new ControlEntries(generation, progress, snapshots);
         snapshotAligner = new SnapshotAligner(spec, controlEntries::offerSnapshot);
-        hasher = new OutputHasher(spec, pipeline, progress, new ReplayChecker(snapshots), snapshotAligner);
+        hasher = new OutputHasher(spec, pipeline, hashStage, progress, new ReplayChecker(snapshots), snapshotAligner);
         gatewayHashChecker = new GatewayHashChecker(log, hasher);
         submittedState = ClusterState.createGenesis(0, 0);
     }
@@ -102,13 +104,13 @@ public final class Replica {
                 term, index, basePosition, submittedState.getTimeMs(), isAlignedWithLog ? index : logBaseIndex);
         controlEntries.startAt(index, submittedState);
         hasher.startHashing(restored.cluster(), isAlignedWithLog);
-        submitLoad(new StateMachine(submittedState.copy(), restored.engine()));
+        submitLoad(new StateMachine(submittedState.copy(), restored.engine()), restored.cluster().getOutputHash());
         isLoaded = true;
     }
 
-    private void submitLoad(@Nullable StateMachine machine) {
+    private void submitLoad(@Nullable StateMachine machine, byte[] outputHash) {
         Slot slot = pipeline.claimSlot(Slot.Kind.LOAD, progress.getVerifiedIndex(), progress.getVerifiedTerm());
-        slot.machine = machine;
+        slot.setMachine(machine, outputHash);
         pipeline.markSubmitted(slot);
         wakeEngine.run();
         isUnloadPending = false;
@@ -120,7 +122,7 @@ public final class Replica {
      */
     public int submitEntries(long commitIndex, long executableIndex) {
         if (isUnloadPending && pipeline.canSubmit()) {
-            submitLoad(null);
+            submitLoad(null, new byte[OutputChain.HASH_BYTES]);
         }
         int entryCount = 0;
         for (long index = progress.getSubmittedIndex() + 1;
@@ -164,13 +166,18 @@ public final class Replica {
                 }
             }
             slot = pipeline.claimSlot(Slot.Kind.ENTRY, index, reader.getTerm());
-            slot.putInput(reader.getBuffer(), reader.getOffset(), reader.getLength());
+            pipeline.putInput(slot, reader.getBuffer(), reader.getOffset(), reader.getLength());
         } else {
             slot = pipeline.claimSlot(Slot.Kind.RAFT_ENTRY, index, reader.getTerm());
         }
         pipeline.markSubmitted(slot);
         progress.markSubmitted(index);
         return true;
+    }
+
+    /** Returns the number of slots that it worked on. */
+    public int hashOutputs() {
+        return hasher.hashOutputs(/* isReplaying= */ !progress.hasVerifiedSinceLoad() || !controlEntries.isActivated());
     }
 
     public void wakeEngine() {
@@ -180,9 +187,7 @@ public final class Replica {
     /** At shutdown, closes the frozen views that the snapshot service has not been given. */
     public void closeFrozenViews() {
         unloadState();
-        while (hasher.hashOutputs() > 0) {
-            Thread.onSpinWait();
-        }
+        pipeline.closeFrozenViews();
     }
 
     /** Returns 0, or the input position that a snapshot must have for the log to continue it. */

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import org.agrona.concurrent.UnsafeBuffer;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
@@ -31,6 +32,7 @@ public final class LeaderWarmUp {
             outputs.appendRecord(OutputRecord.ROUTE_GATEWAY, /* key= */ 0, /* messageLength= */ 0);
             inputs.end(inputs.begin(new RequestsInputEncoder()).putCommands(new byte[0], 0, 0));
         }
+        var records = new UnsafeBuffer(outputs.getArray(), 0, outputs.getLength());
         var validator = new InputValidator();
         var queue = new InputQueue(/* maxBatchBytes= */ Integer.MAX_VALUE);
         var router = new OutputRouter(
@@ -39,7 +41,7 @@ public final class LeaderWarmUp {
             validator.checkInputs(/* shardId= */ 0, inputs.getBuffer(), 0, inputs.getLength());
             queue.addInputs(inputs.getBuffer(), 0, inputs.getLength());
             queue.clear();
-            router.routeOutputs(outputs, /* entryPosition= */ 0, /* entryTimeMs= */ 0);
+            router.routeOutputs(records, /* entryPosition= */ 0, /* entryTimeMs= */ 0);
             LockSupport.parkNanos(INTERVAL_NS);
         }
     }

@@ -76,7 +76,7 @@ final class ReadQueue {
                 && pipeline.canSubmit()) {
             Read read = awaitingCommit.removeFirst();
             Slot slot = pipeline.claimSlot(Slot.Kind.QUERY, submittedIndex, term);
-            slot.putInput(read.query, 0, read.queryLength);
+            pipeline.putInput(slot, read.query, 0, read.queryLength);
             slot.queryLink = read.link;
             slot.readId = read.readId;
             slot.accountId = read.accountId;

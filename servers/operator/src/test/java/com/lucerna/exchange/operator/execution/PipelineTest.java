@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.execution;
 
+import com.lucerna.exchange.engine.OutputBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.protocol.OutputRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,12 +24,15 @@ class PipelineTest {
     void passesEverySlotThroughThreeThreadsInOrder() throws InterruptedException {
         List<Long> published = new ArrayList<>();
         Thread engine = startStage(pipeline::peekUnexecuted, slot -> {
-            int offset = slot.getOutput().appendRecord(0, 0, Long.BYTES);
-            slot.getOutput().getBuffer().putLong(offset, -slot.getInput().getLong(0));
-            pipeline.markExecuted();
+            OutputBuffer output = pipeline.claimOutputBlock();
+            int offset = output.appendRecord(0, 0, Long.BYTES);
+            output.getBuffer().putLong(offset, -slot.getInput().getLong(0));
+            slot.setOutput(output, offset, output.getLength());
+            pipeline.markExecuted(1);
+            pipeline.markChained();
         });
         Thread feed = startStage(pipeline::peekUnpublished, slot -> {
-            published.add(-slot.getOutput().getBuffer().getLong(OutputRecord.HEADER_BYTES));
+            published.add(-slot.getOutput().getLong(0));
             pipeline.markPublished();
         });
         while (pipeline.getReleasedCount() < ENTRY_COUNT) {
@@ -51,7 +54,8 @@ class PipelineTest {
     void reportsAFullBacklogBeforeSubmissionStops() {
         while (pipeline.canSubmit()) {
             submitEntry();
-            pipeline.markExecuted();
+            pipeline.markExecuted(1);
+            pipeline.markChained();
             pipeline.markHashed(Objects.requireNonNull(pipeline.peekUnhashed()));
         }
         assertThat(pipeline.getSubmittedCount()).isEqualTo(SLOT_COUNT);
@@ -65,10 +69,13 @@ class PipelineTest {
         while (pipeline.canSubmit()) {
             submitEntry();
         }
-        for (Slot slot; (slot = pipeline.peekUnexecuted()) != null; pipeline.markExecuted()) {
-            while (slot.getOutput().getLength() < outputBytes) {
-                slot.getOutput().appendRecord(0, 0, 1024);
+        for (Slot slot; (slot = pipeline.peekUnexecuted()) != null; pipeline.markExecuted(1)) {
+            OutputBuffer output = pipeline.claimOutputBlock();
+            while (output.getLength() < outputBytes) {
+                output.appendRecord(0, 0, 1024);
             }
+            slot.setOutput(output, 0, output.getLength());
+            pipeline.markChained();
         }
         assertThat(pipeline.getExecutedCount())
                 .isLessThan(pipeline.getSubmittedCount())
@@ -87,7 +94,7 @@ class PipelineTest {
     private void submitEntry() {
         input.putLong(0, pipeline.getSubmittedCount());
         Slot slot = pipeline.claimSlot(Slot.Kind.ENTRY, 0, 0);
-        slot.putInput(input, 0, Long.BYTES);
+        pipeline.putInput(slot, input, 0, Long.BYTES);
         pipeline.markSubmitted(slot);
     }
 

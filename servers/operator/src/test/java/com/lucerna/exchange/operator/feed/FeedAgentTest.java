@@ -296,8 +296,9 @@ class FeedAgentTest {
             Slot slot = pipeline.claimSlot(Slot.Kind.ENTRY, 1, 1);
             slot.position = pipeline.getSubmittedCount() + 1;
             LogEntry.putHeader(header, 0, EntryKind.BATCH, 1, slot.position, 0);
-            slot.putInput(header, 0, header.capacity());
-            OutputBuffer output = slot.getOutput();
+            pipeline.putInput(slot, header, 0, header.capacity());
+            OutputBuffer output = pipeline.claimOutputBlock();
+            int startOffset = output.getLength();
             if (gatewayOutput.length > 0) {
                 int offset = output.appendRecord(OutputRecord.ROUTE_GATEWAY, 0, gatewayOutput.length);
                 output.getBuffer().putBytes(offset, gatewayOutput);
@@ -307,10 +308,12 @@ class FeedAgentTest {
                 output.getBuffer().putByte(offset + MessageHeaderDecoder.templateIdEncodingOffset(), (byte) templateId);
                 output.getBuffer().putLong(offset + Messages.HEADER_BYTES, ++sequence);
             }
+            slot.setOutput(output, startOffset, output.getLength());
             slot.hasEffect = true;
             slot.isVerified = true;
             pipeline.markSubmitted(slot);
-            pipeline.markExecuted();
+            pipeline.markExecuted(1);
+            pipeline.markChained();
             pipeline.markHashed(slot);
             pipeline.markReleased(slot);
         }

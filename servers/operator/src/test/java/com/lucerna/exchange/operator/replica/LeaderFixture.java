@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.replica;
 
+import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.ExchangeConfig;
@@ -131,7 +132,7 @@ public final class LeaderFixture implements AutoCloseable {
         NanoClock clock = () -> nowNs;
         var metrics = new Metrics();
         gateways = new GatewayReachability(1, spec.getElectionTimeoutNs(), clock);
-        replica = new Replica(spec, log, pipeline, snapshots, () -> {});
+        replica = new Replica(spec, log, pipeline, new HashStage(pipeline, () -> {}, () -> {}), snapshots, () -> {});
         logClock = new LogClock(0, 3, this::getTimeMs, clock);
         standbys = new StandbyLinks(spec, log, replica, gateways, logClock, clock);
         var peers = new PeerLinks(
@@ -265,7 +266,7 @@ public final class LeaderFixture implements AutoCloseable {
             sequencer.appendEntries();
         }
         replica.submitEntries(commitIndex, verifier.getExecutableIndex());
-        while (engine.doWork() + replica.getHasher().hashOutputs() > 0) {
+        while (engine.doWork() + replica.hashOutputs() > 0) {
             Thread.onSpinWait();
         }
         verifier.verifyOutputs(nowNs);
