@@ -1,5 +1,6 @@
 package com.lucerna.exchange.storage;
 
+import java.util.Objects;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.volume.Volume;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ public final class OfflineLogReader extends RecordReader {
     /** Returns a description of the damage that ends the readable entries early, or null if there is none. */
     public @Nullable String getDamage() {
         return scanner.getDamage();
+    }
+
+    LogIndex.ChunkStart findChunk(long index) {
+        return Objects.requireNonNull(scanner.getIndex().findChunk(index));
     }
 
     @Override

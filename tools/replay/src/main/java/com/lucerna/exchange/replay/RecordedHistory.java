@@ -1,5 +1,6 @@
 package com.lucerna.exchange.replay;
 
+import java.security.Provider;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
@@ -34,8 +35,10 @@ final class RecordedHistory implements ReplaySource {
     /** Null for the genesis state. */
     private final @Nullable StoredSnapshot startSnapshot;
 
-    /** Starts after {@code startEpoch} (0 is the genesis) or, if that is null, as early as the log allows. */
-    RecordedHistory(Deployment deployment, DataLocation location, @Nullable Long startEpoch) {
+    /** Starts after {@code requestedEpoch} (0 is the genesis), as late as possible for {@code NEWEST_EPOCH}, or as early as possible for null. */
+    RecordedHistory(Deployment deployment, DataLocation location, @Nullable Long requestedEpoch) {
+        boolean isNewestRequested = requestedEpoch != null && requestedEpoch == Provider.NEWEST_EPOCH;
+        Long startEpoch = isNewestRequested ? null : requestedEpoch;
         this.deployment = deployment;
         this.location = location;
         hasExplicitStart = startEpoch != null;
@@ -58,9 +61,10 @@ final class RecordedHistory implements ReplaySource {
             boolean isFromGenesis = cluster.sourceGeneration() == 0
                     && log.getBaseIndex() == 0
                     && !isLogBehind
+                    && (!isNewestRequested || snapshots.isEmpty())
                     && (startEpoch == null || startEpoch == 0);
             startSnapshot =
-                    isFromGenesis ? null : chooseSnapshot(isLogBehind ? snapshots.reversed() : snapshots, startEpoch);
+                    isFromGenesis ? null : chooseSnapshot(isLogBehind || isNewestRequested ? snapshots.reversed() : snapshots, startEpoch);
         } catch (RuntimeException e) {
             log.close();
             throw e;

@@ -42,8 +42,7 @@ final class TraceFile {
         }
 
         void writeStep(LogEntry entry, byte[] outputs, int offset, int length) {
-            byte[] entryBytes = new byte[entry.getLength()];
-            entry.getBuffer().getBytes(entry.getOffset(), entryBytes);
+            byte[] entryBytes = entry.copyBytes();
             try {
                 stream.writeInt(entryBytes.length);
                 stream.write(entryBytes);

@@ -41,6 +41,10 @@ public final class LogEntry {
     private int offset;
     private int length;
 
+    public static LogEntry fromBytes(byte[] bytes) {
+        return new LogEntry().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
+    }
+
     /** Writes the header of an entry without an expected hash. */
     public static void putHeader(
             MutableDirectBuffer buffer, int offset, EntryKind kind, int generation, long position, long timeMs) {
@@ -114,6 +118,12 @@ public final class LogEntry {
     /** Returns the id that an entry of the handoff protocol carries. */
     public long getAnnouncementId() {
         return buffer.getLong(getPayloadOffset(), LITTLE_ENDIAN);
+    }
+
+    public byte[] copyBytes() {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        return bytes;
     }
 
     public DirectBuffer getBuffer() {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.gateway.command;
 
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
+import java.util.function.Supplier;
 import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.affinity.ShortTimeSlice;
 import com.lucerna.exchange.config.Deployment;
@@ -52,6 +54,7 @@ final class GatewayServer implements AutoCloseable {
     private static final long DRAIN_POLL_INTERVAL_MS = 5;
 
     private final int gatewayIndex;
+    private Supplier<ReleasedHash> releasedHash = () -> ReleasedHash.NONE;
     private final List<GatewayShard> shards = new ArrayList<>();
     private final List<InProcessNetwork> shardNetworks = new ArrayList<>();
     private final List<InProcessNetwork> tradingNetworks = new ArrayList<>();
@@ -95,6 +98,7 @@ final class GatewayServer implements AutoCloseable {
         resources.push(syncLoop);
         syncLoop.start(syncer);
         WatermarkStore watermarkStore = syncer.getStore();
+        releasedHash = () -> watermarkStore.getLatestState().hash();
         HttpRegistry registry = HttpRegistry.createClient(deployment, nodeName);
         var directory = new RegistryClusterDirectory(deployment, dataDirectory, registry::getClusters);
         startPeriodicTask("gateway-directory", directory::refresh, DIRECTORY_INTERVAL_MS);
@@ -195,7 +199,7 @@ final class GatewayServer implements AutoCloseable {
     }
 
     private GatewayStatus getStatus() {
-        return GatewayStatus.collect(gatewayIndex, shards);
+        return GatewayStatus.collect(gatewayIndex, releasedHash.get(), shards);
     }
 
     /** Moves the clients to other gateways, and returns once they have left or have been disconnected. */

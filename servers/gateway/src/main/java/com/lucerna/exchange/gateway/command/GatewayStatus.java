@@ -1,13 +1,14 @@
 package com.lucerna.exchange.gateway.command;
 
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.GatewayShard;
 import com.lucerna.exchange.gateway.ShardStatus;
 import java.util.List;
 
-/** The body of {@code /status}. {@code ready} means that every shard accepts logins. */
+/** The body of {@code /status}. {@code ready} means that every shard accepts logins. No result after {@code released} has left. */
 record GatewayStatus(
-        int gatewayIndex, boolean ready, int generation, int sessionCount, long resultCount, List<ShardStatus> shards) {
-    static GatewayStatus collect(int gatewayIndex, List<GatewayShard> shards) {
+        int gatewayIndex, boolean ready, int generation, int sessionCount, long resultCount, ReleasedHash released, List<ShardStatus> shards) {
+    static GatewayStatus collect(int gatewayIndex, ReleasedHash released, List<GatewayShard> shards) {
         List<ShardStatus> statuses =
                 shards.stream().map(GatewayShard::getStatus).toList();
         return new GatewayStatus(
@@ -16,6 +17,7 @@ record GatewayStatus(
                 statuses.stream().mapToInt(ShardStatus::generation).min().orElse(0),
                 statuses.stream().mapToInt(ShardStatus::sessionCount).sum(),
                 statuses.stream().mapToLong(ShardStatus::resultCount).sum(),
+                released,
                 statuses);
     }
 }

@@ -1,5 +1,9 @@
 package com.lucerna.exchange.simulator.cluster;
 
+import com.lucerna.exchange.replication.state.RejectedBatch;
+import com.lucerna.exchange.storage.OfflineLogEditor;
+import com.lucerna.exchange.storage.OfflineLogReader;
+import java.util.function.LongPredicate;
 import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
@@ -58,7 +62,7 @@ public final class OperatorServer extends Server {
     private long durableIndex;
     private long checkedCommitIndex;
     private long maxLogFreeBytes = Long.MAX_VALUE;
-    private long failingPosition = -1;
+    private LongPredicate isFailingPosition = _ -> false;
     private long extraLogSyncNs;
     private long constantLogSyncNs;
     private long extraSnapshotSyncNs;
@@ -162,7 +166,7 @@ public final class OperatorServer extends Server {
                 ? new RepeatingEngine(productionEngine)
                 : productionEngine;
         var checked = new CheckedEngine(
-                new FailingEngine(inner, () -> failingPosition), environment.executions(), hasTwinEngine);
+                new FailingEngine(inner, position -> isFailingPosition.test(position)), environment.executions(), hasTwinEngine);
         engine = new DivergentEngine(checked);
         engine.setPendingDivergence(initialDivergence);
         return engine;
@@ -343,10 +347,28 @@ public final class OperatorServer extends Server {
                 maxPayloadBytes);
     }
 
-    /** Makes every engine throw at the batch of {@code position} until the returned action runs. */
-    public Runnable failEngineAt(long position) {
-        failingPosition = position;
-        return () -> failingPosition = -1;
+    /** Makes every engine throw on the requests of the batches that {@code isFailing} selects, until the returned action runs. */
+    public Runnable failEngineAt(LongPredicate isFailing) {
+        isFailingPosition = isFailing;
+        return () -> isFailingPosition = _ -> false;
+    }
+
+    /** Cuts the power, rejects the batch at {@code position} as {@code lucerna reject-input} does, and returns the restart. */
+    public Runnable rejectInput(long position) {
+        Runnable restart = cutPower();
+        MemoryVolume content = disks.getFirst().copyContent();
+        try (var reader = new OfflineLogReader(content)) {
+            var entry = new LogEntry();
+            for (long index = reader.getBaseIndex() + 1; index <= reader.getLastIndex() && reader.tryRead(index); index++) {
+                if (reader.getType() == EntryType.APPLICATION
+                        && entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength()).getPosition() == position) {
+                    OfflineLogEditor.replacePayload(content, index, RejectedBatch.expireRequests(entry));
+                    break;
+                }
+            }
+        }
+        disks.getFirst().restoreContent(content);
+        return restart;
     }
 
     /** Wipes the log disk, and sometimes the snapshot disk too. */

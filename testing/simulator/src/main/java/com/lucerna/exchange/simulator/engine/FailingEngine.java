@@ -1,23 +1,25 @@
 package com.lucerna.exchange.simulator.engine;
 
+import com.lucerna.exchange.replication.state.RejectedBatch;
+import java.util.function.LongPredicate;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.faults.DelegatingEngine;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
-/** An engine that throws at one input position, as a build with a defect would. */
+/** An engine that throws on the requests of one batch, as a build with a defect would. */
 public final class FailingEngine extends DelegatingEngine {
-    private final LongSupplier failingPosition;
+    private final LongPredicate isFailingPosition;
 
-    public FailingEngine(Engine delegate, LongSupplier failingPosition) {
+    /** {@code isFailingPosition} is asked about each batch with a request that is not rejected. */
+    public FailingEngine(Engine delegate, LongPredicate isFailingPosition) {
         super(delegate);
-        this.failingPosition = failingPosition;
+        this.isFailingPosition = isFailingPosition;
     }
 
     @Override
     public void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
-        if (position == failingPosition.getAsLong()) {
+        if (!RejectedBatch.listLiveRequests(inputs, offset, length).isEmpty() && isFailingPosition.test(position)) {
             throw new InjectedException(position);
         }
         delegate.execute(position, timeMs, inputs, offset, length, output);

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.simulator.scenario;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
 import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
 import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
@@ -7,7 +8,6 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
@@ -30,14 +30,17 @@ class FatalInputTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb20", message = "acknowledgments after an exception in the engine")
     void tradingResumesAfterAnExceptionInTheEngine() {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.workload.setTrading(true);
             simulation.waitUntilHealthy();
             long position = getLeader(simulation).createReport().execution().position() + 10;
-            Runnable repair = injectOnAll(simulation, operator -> operator.failEngineAt(position));
+            var fatalPosition = new AtomicLong();
+            Runnable repair = injectOnAll(simulation, operator -> operator.failEngineAt(candidate ->
+                    candidate >= position && (fatalPosition.compareAndSet(0, candidate) || fatalPosition.get() == candidate)));
             simulation.runForMs(3_000);
+            assertThat(simulation.getActiveCluster().listReports()).noneMatch(report -> report.verifiedPosition() >= fatalPosition.get());
+            injectOnAll(simulation, operator -> operator.rejectInput(fatalPosition.get())).run();
             AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
             long acknowledgedCount = gaps.getAcknowledgedCount();
 

@@ -61,7 +61,7 @@ final class BackupRunbookTest extends RunbookFixture {
                             <= 1);
             cluster.listOperators().forEach(cluster::killNode);
 
-            runbooks.setVariable("NODE", leader.getName()).runBlock("An input that stops every engine", 0);
+            runbooks.setVariable("NODE", leader.getName()).runBlock("An input that stops every engine", 1);
             waitForOpenOrder(trader, CrashingOperator.FATAL_CLIENT_ORDER_ID);
         }
     }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.system.cluster;
 
+import com.lucerna.exchange.engine.trading.order.MassCancels;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.replication.state.StateMachine;
 import java.io.IOException;
@@ -26,35 +27,52 @@ public final class BlockingBuild {
 
     /** Writes a patched {@link StateMachine} to {@code directory}, which also holds the files that block it. */
     static JavaLauncher createLauncher(Path directory) throws IOException {
+        return createLauncher(directory, StateMachine.class, "applyEntry", "waitUntilUnblocked");
+    }
+
+    /** Returns a build that throws on a dead-man switch if {@code directory} has a file named {@code throw}, and otherwise loops. */
+    static JavaLauncher createFatalLauncher(Path directory) throws IOException {
+        return createLauncher(directory, MassCancels.class, "setDeadManSwitch", "failCommand");
+    }
+
+    /** Makes the instance methods {@code methodName} of {@code type} start with a call of {@code hookName} in this class. */
+    private static JavaLauncher createLauncher(Path directory, Class<?> type, String methodName, String hookName) throws IOException {
         MethodTransform insertCall = (method, element) -> {
             if (element instanceof CodeModel body) {
                 method.withCode(code -> body.forEach(code.aload(0)
                         .invokestatic(
                                 ClassDesc.of(BlockingBuild.class.getName()),
-                                "waitUntilUnblocked",
-                                MethodTypeDesc.of(ConstantDescs.CD_void, ClassDesc.of(StateMachine.class.getName())))));
+                                hookName,
+                                MethodTypeDesc.of(ConstantDescs.CD_void, ClassDesc.of(type.getName())))));
             } else {
                 method.with(element);
             }
         };
-        String resourceName = StateMachine.class.getName().replace('.', '/') + ".class";
+        String resourceName = type.getName().replace('.', '/') + ".class";
         Path classFile = directory.resolve(resourceName);
         Files.createDirectories(classFile.getParent());
         try (InputStream original =
-                Objects.requireNonNull(StateMachine.class.getResourceAsStream("/" + resourceName))) {
+                Objects.requireNonNull(type.getResourceAsStream("/" + resourceName))) {
             Files.write(
                     classFile,
                     ClassFile.of()
                             .transformClass(
                                     ClassFile.of().parse(original.readAllBytes()),
                                     ClassTransform.transformingMethods(
-                                            method -> method.methodName().equalsString("applyEntry"), insertCall)));
+                                            method -> method.methodName().equalsString(methodName), insertCall)));
         }
         JavaLauncher launcher = JavaLauncher.forThisBuild();
         return new JavaLauncher(
                 directory + ":" + launcher.classPath(),
                 launcher.mainClass(),
                 List.of("-D" + DIRECTORY_PROPERTY + "=" + directory));
+    }
+
+    public static void failCommand(MassCancels receiver) {
+        while (!Files.exists(Path.of(System.getProperty(DIRECTORY_PROPERTY), "throw"))) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
+        throw new IllegalStateException("planted bug in " + receiver.getClass());
     }
 
     public static void waitUntilUnblocked(StateMachine machine) {

@@ -22,9 +22,13 @@ final class DocumentedCommands {
     private final String page;
 
     DocumentedCommands(String pageName, Path scratchDirectory, Path deploymentDirectory) throws IOException {
+        this(pageName, scratchDirectory, deploymentDirectory, JavaLauncher.forThisBuild());
+    }
+
+    DocumentedCommands(String pageName, Path scratchDirectory, Path deploymentDirectory, JavaLauncher build) throws IOException {
         page = Files.readString(Path.of("../../docs", pageName));
         String command =
-                JavaLauncher.forThisBuild()
+                build
                         .withOptions(List.of("-XX:+UseSerialGC"))
                         .createCommandLine(List.of())
                         .stream()

@@ -1,0 +1,199 @@
+package com.lucerna.exchange.launcher.command;
+
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.InputRejection;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.StatusClient;
+import com.lucerna.exchange.operator.snapshot.store.OutputMarkFile;
+import com.lucerna.exchange.replay.FatalEntry;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.RejectedBatch;
+import com.lucerna.exchange.storage.OfflineLogEditor;
+import com.lucerna.exchange.storage.OfflineLogReader;
+import com.lucerna.exchange.volume.DirectVolume;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import com.lucerna.exchange.volume.Volume;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code lucerna reject-input}. A result is released only once a majority has computed it. So a majority that is stopped, after
+ * no gateway has released the entry, may replace it (journal/fatal-inputs.md).
+ */
+@Command(
+        name = "reject-input",
+        description =
+                "Finds the batch on which the engine throws or loops, signs for this host's operators that its requests expire, and changes their logs once a majority has signed.")
+public final class RejectInputCommand implements Subcommand, Runnable {
+    @Mixin
+    private DeploymentOption deploymentOption = new DeploymentOption();
+
+    @Option(names = "--generation", paramLabel = "G", description = "The active cluster. Needed only during an upgrade.")
+    private @Nullable Integer requestedGeneration;
+
+    @Option(
+            names = "--accept-loss",
+            description = "Signs although a gateway does not answer, and so may have released a result of the batch.")
+    private boolean isLossAccepted;
+
+    @Override
+    public void run() {
+        var cluster = new LocalCluster(deploymentOption.loadDeployment(), true);
+        int generation = selectGeneration(cluster);
+        List<Node> operators = Node.listOperators(cluster.getDeployment(), generation).stream()
+                .filter(cluster.listLocalNodes()::contains)
+                .filter(node -> OfflineLogReader.hasLog(openLogVolume(cluster, node)))
+                .toList();
+        if (operators.isEmpty()) {
+            throw new UserInputException("this host has no log of an operator of generation=" + generation);
+        }
+        var signatures = new RejectionSignatures(cluster.getDeployment());
+        if (!applyRejections(cluster, operators, signatures.listCertifiedRejections(generation))) {
+            signRejection(cluster, operators, findRejection(cluster, operators), signatures);
+            if (!applyRejections(cluster, operators, signatures.listCertifiedRejections(generation))) {
+                System.out.println("A majority has not signed yet. Copy the other operators' files into "
+                        + signatures.getDirectory() + ", and repeat this command.");
+                return;
+            }
+        }
+        System.out.println("Start the operators.");
+    }
+
+    private int selectGeneration(LocalCluster cluster) {
+        List<Integer> generations = cluster.listGenerations();
+        if (requestedGeneration == null && generations.size() > 1) {
+            throw new UserInputException("pass the active one of generations=" + generations + " as --generation");
+        }
+        return requestedGeneration == null ? generations.getFirst() : requestedGeneration;
+    }
+
+    private InputRejection findRejection(LocalCluster cluster, List<Node> operators) {
+        Deployment deployment = cluster.getDeployment();
+        FatalEntry fatal = operators.stream()
+                .flatMap(node -> FatalEntry.findFatalEntry(deployment, node.getName()).stream())
+                .findFirst()
+                .orElseThrow(() -> new UserInputException("this build executes every entry of this host's logs, so nothing is rejected"));
+        LogEntry entry = fatal.entry();
+        System.out.println("position=" + entry.getPosition() + " fails: " + fatal.failure());
+        fatal.describeInputs().forEach(line -> System.out.println("  " + line));
+        if (Arrays.equals(RejectedBatch.expireRequests(entry), entry.copyBytes())) {
+            throw new UserInputException("position=" + entry.getPosition()
+                    + " has no request left to reject, so only a corrected build can execute it");
+        }
+        return new InputRejection(
+                deployment.exchange().exchangeId(),
+                ExchangeHistory.loadHistory(deployment).historyId(),
+                fatal.address().generation(),
+                fatal.address().term(),
+                fatal.address().index(),
+                entry.getPosition(),
+                Digest.computeSha256(entry.copyBytes()));
+    }
+
+    private void signRejection(LocalCluster cluster, List<Node> operators, InputRejection rejection, RejectionSignatures signatures) {
+        // The first check keeps an exchange running that has passed the entry, and only the second one is final.
+        checkGateways(cluster, rejection);
+        for (Node operator : operators) {
+            editEntry(cluster, operator, rejection, _ -> {
+                checkGateways(cluster, rejection);
+                signatures.signRejection(rejection, operator);
+                System.out.println(operator.getName() + " has signed the rejection of position=" + rejection.position());
+            });
+        }
+    }
+
+    private void checkGateways(LocalCluster cluster, InputRejection rejection) {
+        List<Node> gateways = Node.listGateways(cluster.getDeployment());
+        Map<Node, JsonNode> statuses = cluster.getStatusClient().readStatuses(gateways, StatusClient.COMMAND_TIMEOUT);
+        for (Node gateway : gateways) {
+            JsonNode released = statuses.containsKey(gateway) ? statuses.get(gateway).get("released") : null;
+            if (released == null && !isLossAccepted) {
+                throw new UserInputException(gateway.getName() + " does not report which results it has released; start it with this release, or repeat with --accept-loss");
+            }
+            int generation = released == null ? 0 : released.path("generation").asInt();
+            if (released != null
+                    && (generation > rejection.generation()
+                            || (generation == rejection.generation() && released.path("logIndex").asLong() >= rejection.logIndex()))) {
+                throw createReleasedError(gateway, rejection);
+            }
+        }
+    }
+
+    /** Returns whether any log has changed. */
+    private static boolean applyRejections(LocalCluster cluster, List<Node> operators, List<InputRejection> rejections) {
+        boolean hasChanged = false;
+        for (InputRejection rejection : rejections) {
+            for (Node operator : operators) {
+                hasChanged |= editEntry(cluster, operator, rejection, entry -> {
+                    OfflineLogEditor.replacePayload(
+                            openLogVolume(cluster, operator), rejection.logIndex(), RejectedBatch.expireRequests(entry));
+                    System.out.println(operator.getName() + " has rejected the requests of position=" + rejection.position());
+                });
+            }
+        }
+        return hasChanged;
+    }
+
+    /** Stops {@code operator} and runs {@code action} under the lock of its log, if that holds the entry. Returns whether it does. */
+    private static boolean editEntry(LocalCluster cluster, Node operator, InputRejection rejection, Consumer<LogEntry> action) {
+        Volume volume = openLogVolume(cluster, operator);
+        if (readEntry(volume, rejection).isEmpty()) {
+            return false;
+        }
+        checkOutputMark(cluster, operator, rejection);
+        cluster.stopNodes(List.of(operator));
+        Runnable releaseLock = volume.acquireLock();
+        try {
+            checkOutputMark(cluster, operator, rejection);
+            Optional<LogEntry> entry = readEntry(volume, rejection);
+            entry.ifPresent(action);
+            return entry.isPresent();
+        } finally {
+            releaseLock.run();
+        }
+    }
+
+    private static void checkOutputMark(LocalCluster cluster, Node operator, InputRejection rejection) {
+        try (var file = new OutputMarkFile(
+                new DirectVolume(cluster.getDeployment().getSnapshotDirectory(operator.getName())), SystemNanoClock.INSTANCE)) {
+            if (file.getMark().position() >= rejection.position()) {
+                throw createReleasedError(operator, rejection);
+            }
+        }
+    }
+
+    private static Optional<LogEntry> readEntry(Volume volume, InputRejection rejection) {
+        try (var log = new OfflineLogReader(volume)) {
+            long index = rejection.logIndex();
+            if (index <= log.getBaseIndex() || log.findTerm(index) != rejection.term() || !log.tryRead(index)) {
+                return Optional.empty();
+            }
+            byte[] bytes = new byte[log.getLength()];
+            log.getBuffer().getBytes(log.getOffset(), bytes);
+            return Optional.of(bytes).filter(_ -> Digest.computeSha256(bytes).equals(rejection.entryHash())).map(LogEntry::fromBytes);
+        }
+    }
+
+    private static Volume openLogVolume(LocalCluster cluster, Node operator) {
+        return new DirectVolume(cluster.getDeployment().getDataDirectory(operator.getName()));
+    }
+
+    private static UserInputException createReleasedError(Node server, InputRejection rejection) {
+        return new UserInputException(server.getName() + " has released results at or after position=" + rejection.position()
+                + ", so that batch cannot be rejected; run a build that executes it");
+    }
+}

@@ -1,0 +1,86 @@
+package com.lucerna.exchange.replay;
+
+import java.util.stream.Collectors;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.operator.execution.EngineStallDetector;
+import com.lucerna.exchange.replication.snapshot.LogAddress;
+import com.lucerna.exchange.replication.snapshot.MemoryMaintainer;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.StateMachine;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+/**
+ * The first entry of an operator's log that this build's engine does not finish.
+ *
+ * @param failure the exception, or how long the engine has run
+ */
+public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
+    private static final long POLL_INTERVAL_MS = 100;
+
+    /**
+     * Executes the log after the newest certified snapshot one entry at a time, because a run of entries would not show which one
+     * fails. An engine that loops keeps a daemon thread and its memory until the process ends.
+     */
+    public static Optional<FatalEntry> findFatalEntry(Deployment deployment, String operatorName) {
+        try (var history = new RecordedHistory(
+                deployment, DataLocation.resolveSource(deployment, operatorName), ReplaySource.Provider.NEWEST_EPOCH)) {
+            var executing = new AtomicReference<@Nullable FatalEntry>();
+            var replay = new FutureTask<>(() -> executeEntries(history, executing), true);
+            Thread.ofPlatform().name("engine").daemon().start(replay);
+            return awaitFailure(replay, executing);
+        }
+    }
+
+    /** Returns the entry's messages as lines of text. */
+    public List<String> describeInputs() {
+        return MessageText.describeEntry(entry).stream()
+                .map(message -> message.fields().stream()
+                        .map(field -> field.name() + "=" + field.value())
+                        .collect(Collectors.joining(" ", message.table() + " ", "")))
+                .toList();
+    }
+
+    private static void executeEntries(RecordedHistory history, AtomicReference<@Nullable FatalEntry> executing) {
+        RestoredEpoch start = history.loadStartState();
+        try (var machine = new StateMachine(start.cluster().copyState(), start.engine());
+                var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1)) {
+            var output = new OutputBuffer(0);
+            EntryCursor cursor = history.openEntries();
+            for (LogEntry entry; (entry = cursor.readNextEntry()) != null; output.clear()) {
+                executing.set(new FatalEntry(history.getAddress(cursor), LogEntry.fromBytes(entry.copyBytes()), ""));
+                machine.applyEntry(entry, output);
+                executing.set(null);
+            }
+        }
+    }
+
+    private static Optional<FatalEntry> awaitFailure(Future<Boolean> replay, AtomicReference<@Nullable FatalEntry> executing) {
+        var stallDetector = new EngineStallDetector();
+        while (!replay.isDone()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
+            FatalEntry current = executing.get();
+            long index = current == null ? EngineStallDetector.IDLE : current.address.index();
+            stallDetector.recordSample(index, index, System.nanoTime());
+            if (current != null && stallDetector.isStalled()) {
+                return Optional.of(new FatalEntry(current.address, current.entry, "the engine is stalled"));
+            }
+        }
+        if (replay.state() == Future.State.SUCCESS) {
+            return Optional.empty();
+        }
+        FatalEntry current = executing.get();
+        if (current == null) {
+            throw new UserInputException("the replay failed outside the engine: " + replay.exceptionNow(), replay.exceptionNow());
+        }
+        return Optional.of(new FatalEntry(current.address, current.entry, replay.exceptionNow().toString()));
+    }
+}
