@@ -21,7 +21,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [kb16](bugs/kb16-failover-with-raised-timeout.md) | open | A failover exceeds 300 ms while the election timeout is still raised |
 | [kb17](bugs/kb17-refusals-under-capacity.md) | open | Orders under capacity are refused with a majority up |
 | [kb18](bugs/kb18-false-no-majority.md) | open | Slow operators are reported as a lost majority |
-| [kb20](bugs/kb20-engine-exception-stops-all-operators.md) | open | An exception in the engine stops every operator at every restart |
+| [kb20](bugs/kb20-engine-exception-stops-all-operators.md) | fixed | An exception in the engine stops every operator at every restart |
 | [kb23-long-replay](bugs/kb23-long-replay.md) | open | An account's resume of over 131,072 events gets a gap although the operator holds them |
 | [kb25](bugs/kb25-inputs-without-trader-signature.md) | open | Inputs carry no trader's signature |
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | open | A restore makes revoked keys valid again |

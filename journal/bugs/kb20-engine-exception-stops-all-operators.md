@@ -1,6 +1,6 @@
 # kb20: An exception in the engine stops every operator at every restart
 
-State: open.
+State: fixed for a fault in a request, by [`reject-input`](../fatal-inputs.md). The rest of this file is from before that.
 
 It follows from the design, and has a runbook. No input that causes it is known.
 
@@ -21,4 +21,4 @@ the others: an `OutOfMemoryError` or a fault of its own machine is not. If a maj
 acknowledged orders. Skipping is safe only after a majority has committed that none released it, which is a new consensus step on operators that have no
 usable state. It was not built for a failure with no known trigger. A stop loses nothing, so the operators stop.
 
-**Test.** `FatalInputTest.tradingResumesAfterAnExceptionInTheEngine`, an expected failure. It injects the exception.
+**Test.** `FatalInputTest.tradingResumesAfterAnExceptionInTheEngine` injects the exception, and `FatalInputRunbookTest` follows the runbook.
