@@ -91,3 +91,12 @@ The late case needs a replay of 1.5 million messages/s or more beside the client
 
 Snapshots that 1 to 16 further threads encoded while orders executed had the bytes of one thread's snapshot. `ConcurrentRestoreTest` keeps that check for 1 and 6 threads.
 `RunPlanTest` still asserts the exact assignment. The test that `GlobalLimitsTest` lost covered a limit that no longer exists.
+
+## Saves that missed their deadline
+
+Checkpoints of `reference.toml` registered after 34 to 42 s. The registry was not the cause: it followed the certificate within 0.4 s on a busy machine, and within 20 ms on an idle one.
+Nor was the set-up's checkpoint, which a run without one showed. On an idle machine three saves took 26.5, 21.9 and 21.9 s, and the snapshot thread waited for one of the seven unclaimed CPUs
+three times as long as it ran. The pace aimed at exactly 20 s, and the pacer forgets all but 2 ms of a delay, so each wait and all encoding added to that. The runs of 34 to 42 s were not traced.
+
+The rate now follows the remaining bytes and the remaining time, up to 100 MiB/s, and the deadline is 15 s. A save has as many writes as before. A busy epoch is divided into parts of 45 s
+instead of 60, which shortens a restart's replay and costs a third more saves. The four encoding threads of each operator woke every millisecond on those same CPUs, and now start only from 64 MiB/s on.

@@ -3,6 +3,7 @@ package com.lucerna.exchange.storage;
 import com.lucerna.exchange.volume.Volume;
 import com.lucerna.exchange.volume.VolumeFile;
 import java.nio.ByteBuffer;
+
 /** Changes an entry in the log of a stopped operator. */
 public final class OfflineLogEditor {
     private static final String SCRATCH_NAME = "edited-segment.tmp";
@@ -23,7 +24,10 @@ public final class OfflineLogEditor {
             ByteBuffer edited = readSegment(chunk.segment());
             // A cursor overwrites the checksum of the invalid record at which it stops, so it gets a copy.
             var cursor = new RecordCursor(
-                    readSegment(chunk.segment()), chunk.fileOffset(), (int) chunk.segment().sizeBytes, chunk.previousChecksum());
+                    readSegment(chunk.segment()),
+                    chunk.fileOffset(),
+                    (int) chunk.segment().sizeBytes,
+                    chunk.previousChecksum());
             var format = new RecordFormat();
             int checksum = chunk.previousChecksum();
             for (long entryIndex = chunk.firstIndex(); cursor.tryAdvance(); entryIndex++) {

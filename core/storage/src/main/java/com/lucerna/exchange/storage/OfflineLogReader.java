@@ -1,8 +1,8 @@
 package com.lucerna.exchange.storage;
 
-import java.util.Objects;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.volume.Volume;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the log of a stopped operator, or a copy of one, without changing it. {@link #tryRead} blocks and succeeds. */

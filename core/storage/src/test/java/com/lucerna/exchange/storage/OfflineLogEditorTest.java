@@ -1,12 +1,13 @@
 package com.lucerna.exchange.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.fakes.MemoryVolume;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 final class OfflineLogEditorTest {
     private static final int ENTRY_COUNT = 120;
@@ -29,9 +30,11 @@ final class OfflineLogEditorTest {
             OfflineLogEditor.replacePayload(volume, index, expected.get(index - 1));
 
             assertThat(readPayloads(volume)).containsExactlyElementsOf(expected);
-            assertThat(new TestLog(volume, TestLog.SETTINGS).log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
+            assertThat(new TestLog(volume, TestLog.SETTINGS).log.getDiskCondition())
+                    .isEqualTo(DiskCondition.INTACT);
         }
-        assertThatIllegalArgumentException().isThrownBy(() -> OfflineLogEditor.replacePayload(original, 1, new byte[1]));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> OfflineLogEditor.replacePayload(original, 1, new byte[1]));
     }
 
     private static List<byte[]> readPayloads(MemoryVolume volume) {

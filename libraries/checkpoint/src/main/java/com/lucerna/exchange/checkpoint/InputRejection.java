@@ -12,12 +12,24 @@ public record InputRejection(
     public static InputRejection readFrom(CanonicalReader reader) {
         reader.readTag(TAG);
         return new InputRejection(
-                reader.readString(), reader.readLong(), reader.readInt(), reader.readLong(), reader.readLong(), reader.readLong(), reader.readDigest());
+                reader.readString(),
+                reader.readLong(),
+                reader.readInt(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readDigest());
     }
 
     @Override
     public void writeTo(CanonicalWriter writer) {
-        writer.writeString(TAG).writeString(exchangeId).writeLong(historyId).writeInt(generation).writeLong(term)
-                .writeLong(logIndex).writeLong(position).writeFixed(entryHash);
+        writer.writeString(TAG)
+                .writeString(exchangeId)
+                .writeLong(historyId)
+                .writeInt(generation)
+                .writeLong(term)
+                .writeLong(logIndex)
+                .writeLong(position)
+                .writeFixed(entryHash);
     }
 }

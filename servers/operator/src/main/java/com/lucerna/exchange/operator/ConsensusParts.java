@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator;
 
-import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.consensus.RaftConfig;
 import com.lucerna.exchange.consensus.RaftCore;
@@ -8,6 +7,7 @@ import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.factory.Engines;
+import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.PrefetchHints;
 import com.lucerna.exchange.operator.handoff.CommitSender;

@@ -175,6 +175,7 @@ final class BackupBuilder {
                         new DirectVolume(target.snapshotDirectory()).create(baseName + SnapshotFiles.CHUNKS)) {
             var encoder = new StateEncoder(
                     new FrozenEpoch(address, new ClusterChunk(machine.getState(), chain.copyHash()), frozen));
+            encoder.startThreads();
             var buffer = new ExpandableArrayBuffer();
             for (ChunkDescriptor chunk; (chunk = encoder.encodeNextChunk(buffer)) != null; ) {
                 files.writeChunk(file, chunk, buffer);

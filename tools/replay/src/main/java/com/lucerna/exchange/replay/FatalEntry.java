@@ -1,6 +1,5 @@
 package com.lucerna.exchange.replay;
 
-import java.util.stream.Collectors;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -17,7 +16,9 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The first entry of an operator's log that this build's engine does not finish.
  *
@@ -63,7 +64,8 @@ public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
         }
     }
 
-    private static Optional<FatalEntry> awaitFailure(Future<Boolean> replay, AtomicReference<@Nullable FatalEntry> executing) {
+    private static Optional<FatalEntry> awaitFailure(
+            Future<Boolean> replay, AtomicReference<@Nullable FatalEntry> executing) {
         var stallDetector = new EngineStallDetector();
         while (!replay.isDone()) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
@@ -79,8 +81,10 @@ public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
         }
         FatalEntry current = executing.get();
         if (current == null) {
-            throw new UserInputException("the replay failed outside the engine: " + replay.exceptionNow(), replay.exceptionNow());
+            throw new UserInputException(
+                    "the replay failed outside the engine: " + replay.exceptionNow(), replay.exceptionNow());
         }
-        return Optional.of(new FatalEntry(current.address, current.entry, replay.exceptionNow().toString()));
+        return Optional.of(new FatalEntry(
+                current.address, current.entry, replay.exceptionNow().toString()));
     }
 }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.replay;
 
-import java.security.Provider;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
@@ -16,6 +15,7 @@ import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.nio.file.Files;
+import java.security.Provider;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -63,8 +63,9 @@ final class RecordedHistory implements ReplaySource {
                     && !isLogBehind
                     && (!isNewestRequested || snapshots.isEmpty())
                     && (startEpoch == null || startEpoch == 0);
-            startSnapshot =
-                    isFromGenesis ? null : chooseSnapshot(isLogBehind || isNewestRequested ? snapshots.reversed() : snapshots, startEpoch);
+            startSnapshot = isFromGenesis
+                    ? null
+                    : chooseSnapshot(isLogBehind || isNewestRequested ? snapshots.reversed() : snapshots, startEpoch);
         } catch (RuntimeException e) {
             log.close();
             throw e;

@@ -1,13 +1,13 @@
 package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.engine.FrozenState;
-import com.lucerna.exchange.replication.snapshot.Futures;
 import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.replication.snapshot.Futures;
 import com.lucerna.exchange.replication.state.StateMachine;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.AgentLoop;
@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.SystemNanoClock;
+
 /** An operator's {@link Pipeline}, with its engine and its hashing on threads of their own. The creating thread submits and consumes the slots. */
 final class ReplayPipeline implements AutoCloseable {
     private final Pipeline pipeline = new Pipeline(OperatorSettings.DEFAULT.pipelineSlotCount());
@@ -33,8 +34,8 @@ final class ReplayPipeline implements AutoCloseable {
         Slot slot = pipeline.claimSlot(Slot.Kind.LOAD, 0, 0);
         slot.setMachine(machine, outputHash);
         pipeline.markSubmitted(slot);
-        engineLoop.start(
-                new EngineAgent(pipeline, new FeedQueries(2), SystemNanoClock.INSTANCE, this::wakeOwner, new Metrics()));
+        engineLoop.start(new EngineAgent(
+                pipeline, new FeedQueries(2), SystemNanoClock.INSTANCE, this::wakeOwner, new Metrics()));
         hashLoop.start(hashStage);
     }
 

@@ -1,10 +1,9 @@
 package com.lucerna.exchange.replay;
 
-import com.lucerna.exchange.operator.execution.Slot;
-import com.lucerna.exchange.operator.feed.RequestCounter;
-import org.agrona.DirectBuffer;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.execution.Slot;
+import com.lucerna.exchange.operator.feed.RequestCounter;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -22,6 +21,7 @@ import com.lucerna.exchange.replication.state.StateMachine;
 import java.io.PrintWriter;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,8 @@ final class Replayer {
     Report replayHistory(long lastPosition, Observer observer) {
         RestoredEpoch start = history.loadStartState();
         var machine = new StateMachine(start.cluster().copyState(), start.engine());
-        try (var pipeline = new ReplayPipeline(machine, start.cluster().getOutputHash(), slot -> checkSlot(slot, observer));
+        try (var pipeline = new ReplayPipeline(
+                        machine, start.cluster().getOutputHash(), slot -> checkSlot(slot, observer));
                 var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1)) {
             mismatch = history.findStartCheckpoint()
                     .map(checkpoint -> compareCheckpoint(checkpoint, "loaded"))
@@ -99,7 +100,8 @@ final class Replayer {
     }
 
     private void submitEntries(ReplaySource.Entries cursor, long lastPosition, ReplayPipeline pipeline) {
-        for (LogEntry entry; mismatch == null && (entry = cursor.readNextEntry()) != null && entry.getPosition() <= lastPosition; ) {
+        for (LogEntry entry;
+                mismatch == null && (entry = cursor.readNextEntry()) != null && entry.getPosition() <= lastPosition; ) {
             pipeline.submitSlot(Slot.Kind.ENTRY, entry.getBuffer(), entry.getOffset(), entry.getLength());
             if (entry.getKind().isEpochEnd()) {
                 // The engine takes no snapshot while its last one is open.
@@ -119,7 +121,8 @@ final class Replayer {
         LogEntry entry = executedEntry.wrap(slot.getInput(), 0, slot.inputLength);
         observer.observeEntry(entry, output.byteArray(), output.wrapAdjustment(), output.capacity());
         messageCount += RequestCounter.countRequests(entry);
-        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH && entry.getExpectedHashPrefix() != slot.getHashPrefix()) {
+        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
+                && entry.getExpectedHashPrefix() != slot.getHashPrefix()) {
             mismatch = "the output hash at position=" + entry.getPosition()
                     + " differs from the one that the previous cluster verified";
         } else if (slot.frozenEngine != null && slot.frozenCluster != null) {
@@ -143,6 +146,7 @@ final class Replayer {
 
     private StateEncoder.EncodedState encodeState(FrozenEpoch epoch) {
         var encoder = new StateEncoder(epoch);
+        encoder.startThreads();
         var buffer = new ExpandableArrayBuffer();
         while (encoder.encodeNextChunk(buffer) != null) {
             // The encoder keeps each chunk's hash, and the bytes are not needed.
@@ -168,7 +172,11 @@ final class Replayer {
     private ExchangeReplyDecoder queryExchange(ReplayPipeline pipeline) {
         var query = new MessageListWriter();
         query.end(query.begin(new ExchangeQueryEncoder()));
-        pipeline.submitSlot(Slot.Kind.QUERY, query.getBuffer(), MessageList.LENGTH_BYTES, query.getLength() - MessageList.LENGTH_BYTES);
+        pipeline.submitSlot(
+                Slot.Kind.QUERY,
+                query.getBuffer(),
+                MessageList.LENGTH_BYTES,
+                query.getLength() - MessageList.LENGTH_BYTES);
         pipeline.drainSlots();
         return Messages.wrapDecoder(new ExchangeReplyDecoder(), exchangeReply, 0);
     }

@@ -24,6 +24,10 @@ public final class Pacer {
         bytesPerSecond = Math.max(bytesPerSecond, minBytesPerSecond);
     }
 
+    public long getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
     public boolean isReady() {
         return clock.nanoTime() >= readyAtNs;
     }

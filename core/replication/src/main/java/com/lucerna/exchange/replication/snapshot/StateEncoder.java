@@ -45,9 +45,6 @@ public final class StateEncoder {
     public @Nullable ChunkDescriptor encodeNextChunk(ExpandableArrayBuffer target) {
         int length;
         if (chunks.isEmpty()) {
-            threads = new MemoryMaintainer(
-                    epoch.engine()::runSharedTask,
-                    Math.clamp(epoch.engine().getRecordCount() / RECORDS_PER_THREAD, 0, MAX_THREAD_COUNT));
             byte[] clusterChunk = epoch.cluster().encode();
             target.putBytes(0, clusterChunk);
             length = clusterChunk.length;
@@ -61,6 +58,15 @@ public final class StateEncoder {
         }
         chunks.add(ChunkDescriptor.describeNext(chunks, length, ChunkDescriptor.hashChunk(target, length)));
         return chunks.getLast();
+    }
+
+    /** Lets further threads sort and encode ahead, if the state is large. Later calls do nothing. */
+    public void startThreads() {
+        if (threads == null) {
+            threads = new MemoryMaintainer(
+                    epoch.engine()::runSharedTask,
+                    Math.clamp(epoch.engine().getRecordCount() / RECORDS_PER_THREAD, 0, MAX_THREAD_COUNT));
+        }
     }
 
     /** Must follow a walk that ends before the last chunk. */

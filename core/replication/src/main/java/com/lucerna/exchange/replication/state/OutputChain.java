@@ -1,8 +1,8 @@
 package com.lucerna.exchange.replication.state;
 
+import com.lucerna.exchange.checkpoint.Digest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import com.lucerna.exchange.checkpoint.Digest;
 import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -15,7 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class OutputChain {
     public static final int HASH_BYTES = 32;
 
-    private static final VarHandle LITTLE_ENDIAN_LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LITTLE_ENDIAN_LONGS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final MessageDigest digest = Digest.createSha256();
     private final byte[] linkBytes = new byte[HASH_BYTES + 2 * Long.BYTES];

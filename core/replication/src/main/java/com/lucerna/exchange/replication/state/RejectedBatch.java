@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * The rejected form of a batch is the same entry, in which every request has expired. So each request gets the stored result
  * EXPIRED, which also answers its resends, and every reader of the log executes the entry like any other.

@@ -1,11 +1,11 @@
 package com.lucerna.exchange.replication.state;
 
 import com.lucerna.exchange.engine.BatchList;
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.OutputBuffer;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.OutputBuffer;
 
 /**
  * Applies log entries to the cluster state and the engine, on a live operator and in an offline replay alike. After
@@ -52,7 +52,10 @@ public final class StateMachine implements AutoCloseable {
      * @param maxInputBytes the size at which no further batch is added
      */
     public int applyBatches(
-            IntFunction<@Nullable LogEntry> entryByDistance, long maxInputBytes, BatchList batches, OutputBuffer output) {
+            IntFunction<@Nullable LogEntry> entryByDistance,
+            long maxInputBytes,
+            BatchList batches,
+            OutputBuffer output) {
         batches.clear();
         long timeMs = state.getTimeMs();
         for (LogEntry entry;

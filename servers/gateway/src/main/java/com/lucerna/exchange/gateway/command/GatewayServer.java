@@ -1,7 +1,5 @@
 package com.lucerna.exchange.gateway.command;
 
-import com.lucerna.exchange.gateway.cluster.ReleasedHash;
-import java.util.function.Supplier;
 import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.affinity.ShortTimeSlice;
 import com.lucerna.exchange.config.Deployment;
@@ -15,6 +13,7 @@ import com.lucerna.exchange.gateway.Gateway;
 import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.gateway.GatewayShard;
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.feed.RelayTree;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -40,6 +39,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.execution;
 
 import com.lucerna.exchange.engine.OutputBuffer;
 import java.util.ArrayDeque;
+
 /**
  * The memory for the inputs, or for the outputs, of a {@link Pipeline}'s slots. Consecutive slots share a block, so that every
  * stage reads a backlog sequentially. One thread writes, and a block is reused once its last slot is published.

@@ -1,9 +1,8 @@
 package com.lucerna.exchange.operator.execution;
 
 import com.lucerna.exchange.engine.BatchList;
-import com.lucerna.exchange.engine.OutputBuffer;
-import java.util.Objects;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.state.BacklogPrefetcher;
 import com.lucerna.exchange.replication.state.LogEntry;
@@ -12,6 +11,7 @@ import com.lucerna.exchange.telemetry.Counter;
 import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;

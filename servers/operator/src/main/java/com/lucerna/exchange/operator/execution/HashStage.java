@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.execution;
 import com.lucerna.exchange.replication.state.OutputChain;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
+
 /**
  * Computes the output hash of each executed slot. The submitting thread does that itself, which saves an order a handoff, and
  * delegates only the backlog of a replay to this agent. The chain belongs to the agent while a delegated slot lacks its hash.

@@ -25,6 +25,7 @@ public final class OutputHasher {
     private long firstCurrentSlot = Long.MAX_VALUE;
     /** False while a snapshot of the source cluster is ahead of this cluster's log: hashes then fit no log index. */
     private boolean isAlignedWithLog;
+
     private @Nullable Divergence divergence;
 
     OutputHasher(

@@ -1,10 +1,9 @@
 package com.lucerna.exchange.operator.replica;
 
-import com.lucerna.exchange.operator.execution.HashStage;
-import com.lucerna.exchange.replication.state.OutputChain;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.service.SnapshotService;
@@ -13,6 +12,7 @@ import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.OutputChain;
 import com.lucerna.exchange.replication.state.StateMachine;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,13 @@ public final class Replica {
 
     private long requiredPosition;
 
-    public Replica(OperatorSpec spec, RaftLog log, Pipeline pipeline, HashStage hashStage, SnapshotService snapshots, Runnable wakeEngine) {
+    public Replica(
+            OperatorSpec spec,
+            RaftLog log,
+            Pipeline pipeline,
+            HashStage hashStage,
+            SnapshotService snapshots,
+            Runnable wakeEngine) {
         this.generation = spec.getGeneration();
         this.pipeline = pipeline;
         this.logReader = log.openReader();
@@ -104,7 +110,9 @@ public final class Replica {
                 term, index, basePosition, submittedState.getTimeMs(), isAlignedWithLog ? index : logBaseIndex);
         controlEntries.startAt(index, submittedState);
         hasher.startHashing(restored.cluster(), isAlignedWithLog);
-        submitLoad(new StateMachine(submittedState.copy(), restored.engine()), restored.cluster().getOutputHash());
+        submitLoad(
+                new StateMachine(submittedState.copy(), restored.engine()),
+                restored.cluster().getOutputHash());
         isLoaded = true;
     }
 

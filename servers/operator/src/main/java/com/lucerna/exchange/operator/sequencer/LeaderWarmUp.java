@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator.sequencer;
 
-import org.agrona.concurrent.UnsafeBuffer;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
@@ -10,6 +9,7 @@ import com.lucerna.exchange.replication.link.Watermark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Compiles the code that only a leader runs for each request. A new leader would interpret it for its whole backlog. */
 public final class LeaderWarmUp {

@@ -5,8 +5,7 @@ import com.lucerna.exchange.config.ConfigChecks;
 /**
  * The pacing of snapshot I/O, which shares a disk and a network with the log.
  *
- * @param saveMibPerSecond the rate of saving; it rises by itself if a save would take over a third of an epoch, and
- *     after 20 s
+ * @param saveMibPerSecond the rate of saving; it rises by itself if a save would take over 15 s or a third of an epoch
  * @param serveMibPerSecond the rate at which this operator sends chunks to all others together
  * @param downloadMibPerSecond the rate at which downloaded chunks are written
  * @param ioBlockKib the largest disk request, which is the longest that a log sync can queue behind a snapshot

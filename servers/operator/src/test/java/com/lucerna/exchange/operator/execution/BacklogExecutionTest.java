@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -13,6 +15,7 @@ import com.lucerna.exchange.replication.state.OutputChain;
 import com.lucerna.exchange.replication.state.StateMachine;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.AgentLoop;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -23,9 +26,6 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.lang.reflect.InvocationHandler;
 
 /** Runs of batches and delegated hashing must give the outputs and hashes of one entry at a time. */
 final class BacklogExecutionTest {
@@ -71,7 +71,12 @@ final class BacklogExecutionTest {
             for (LogEntry entry : entries) {
                 var output = new OutputBuffer(0);
                 if (machine.applyEntry(entry, output)) {
-                    chain.appendOutputs(entry.getPosition(), machine.getState().getTimeMs(), output.getArray(), 0, output.getLength());
+                    chain.appendOutputs(
+                            entry.getPosition(),
+                            machine.getState().getTimeMs(),
+                            output.getArray(),
+                            0,
+                            output.getLength());
                 }
                 prefixes.add(chain.getHashPrefix());
             }
@@ -90,7 +95,9 @@ final class BacklogExecutionTest {
             load.setMachine(createMachine(), new byte[OutputChain.HASH_BYTES]);
             pipeline.markSubmitted(load);
             for (Iterator<LogEntry> remaining = entries.iterator(); prefixes.size() < entries.size(); ) {
-                for (int count = random.nextInt(600); count > 0 && remaining.hasNext() && pipeline.canSubmit(); count--) {
+                for (int count = random.nextInt(600);
+                        count > 0 && remaining.hasNext() && pipeline.canSubmit();
+                        count--) {
                     LogEntry entry = remaining.next();
                     Slot slot = pipeline.claimSlot(Slot.Kind.ENTRY, 0, 0);
                     pipeline.putInput(slot, entry.getBuffer(), 0, entry.getLength());
@@ -114,14 +121,17 @@ final class BacklogExecutionTest {
 
     /** The engine outputs each batch's inputs and log time, and megabytes at eight consecutive positions. */
     private StateMachine createMachine() {
-        Engine delegate =
-                Engines.createEngine(LeaderFixture.createSpec().createGenesis(), (_, _, _) -> false, RulesVersion.CURRENT);
+        Engine delegate = Engines.createEngine(
+                LeaderFixture.createSpec().createGenesis(), (_, _, _) -> false, RulesVersion.CURRENT);
         var engine = (Engine) Proxy.newProxyInstance(
-                Engine.class.getClassLoader(), new Class<?>[] {Engine.class}, (proxy, method, arguments) -> switch (method.getName()) {
+                Engine.class.getClassLoader(),
+                new Class<?>[] {Engine.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
                     case "execute" -> {
                         var output = (OutputBuffer) arguments[5];
                         output.appendBytes((DirectBuffer) arguments[2], (int) arguments[3], (int) arguments[4]);
-                        var trailer = new UnsafeBuffer(new byte[(long) arguments[0] / 8 == 400 ? LARGE_OUTPUT_BYTES : Long.BYTES]);
+                        var trailer = new UnsafeBuffer(
+                                new byte[(long) arguments[0] / 8 == 400 ? LARGE_OUTPUT_BYTES : Long.BYTES]);
                         trailer.putLong(0, (long) arguments[1]);
                         output.appendBytes(trailer, 0, trailer.capacity());
                         yield null;

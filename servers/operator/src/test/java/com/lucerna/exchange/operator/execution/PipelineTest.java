@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.execution;
 
-import com.lucerna.exchange.engine.OutputBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.OutputBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

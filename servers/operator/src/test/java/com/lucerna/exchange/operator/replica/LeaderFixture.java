@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator.replica;
 
-import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.ExchangeConfig;
@@ -14,6 +13,7 @@ import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.execution.FeedQueries;
+import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.StandbyLinks;

@@ -1,9 +1,5 @@
 package com.lucerna.exchange.simulator.cluster;
 
-import com.lucerna.exchange.replication.state.RejectedBatch;
-import com.lucerna.exchange.storage.OfflineLogEditor;
-import com.lucerna.exchange.storage.OfflineLogReader;
-import java.util.function.LongPredicate;
 import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
@@ -22,6 +18,7 @@ import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
 import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.RejectedBatch;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.engine.FailingEngine;
@@ -30,10 +27,13 @@ import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.runtime.SimulatedDisk;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
 import com.lucerna.exchange.storage.LogSettings;
+import com.lucerna.exchange.storage.OfflineLogEditor;
+import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
@@ -166,7 +166,9 @@ public final class OperatorServer extends Server {
                 ? new RepeatingEngine(productionEngine)
                 : productionEngine;
         var checked = new CheckedEngine(
-                new FailingEngine(inner, position -> isFailingPosition.test(position)), environment.executions(), hasTwinEngine);
+                new FailingEngine(inner, position -> isFailingPosition.test(position)),
+                environment.executions(),
+                hasTwinEngine);
         engine = new DivergentEngine(checked);
         engine.setPendingDivergence(initialDivergence);
         return engine;
@@ -359,9 +361,13 @@ public final class OperatorServer extends Server {
         MemoryVolume content = disks.getFirst().copyContent();
         try (var reader = new OfflineLogReader(content)) {
             var entry = new LogEntry();
-            for (long index = reader.getBaseIndex() + 1; index <= reader.getLastIndex() && reader.tryRead(index); index++) {
+            for (long index = reader.getBaseIndex() + 1;
+                    index <= reader.getLastIndex() && reader.tryRead(index);
+                    index++) {
                 if (reader.getType() == EntryType.APPLICATION
-                        && entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength()).getPosition() == position) {
+                        && entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength())
+                                        .getPosition()
+                                == position) {
                     OfflineLogEditor.replacePayload(content, index, RejectedBatch.expireRequests(entry));
                     break;
                 }

@@ -1,10 +1,10 @@
 package com.lucerna.exchange.simulator.engine;
 
-import com.lucerna.exchange.replication.state.RejectedBatch;
-import java.util.function.LongPredicate;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.faults.DelegatingEngine;
+import com.lucerna.exchange.replication.state.RejectedBatch;
+import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 
 /** An engine that throws on the requests of one batch, as a build with a defect would. */

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.simulator.scenario;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
 import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
 import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
@@ -12,6 +11,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** One log entry must not stop a majority (P8). */
@@ -36,11 +36,15 @@ class FatalInputTest {
             simulation.waitUntilHealthy();
             long position = getLeader(simulation).createReport().execution().position() + 10;
             var fatalPosition = new AtomicLong();
-            Runnable repair = injectOnAll(simulation, operator -> operator.failEngineAt(candidate ->
-                    candidate >= position && (fatalPosition.compareAndSet(0, candidate) || fatalPosition.get() == candidate)));
+            Runnable repair = injectOnAll(
+                    simulation,
+                    operator -> operator.failEngineAt(candidate -> candidate >= position
+                            && (fatalPosition.compareAndSet(0, candidate) || fatalPosition.get() == candidate)));
             simulation.runForMs(3_000);
-            assertThat(simulation.getActiveCluster().listReports()).noneMatch(report -> report.verifiedPosition() >= fatalPosition.get());
-            injectOnAll(simulation, operator -> operator.rejectInput(fatalPosition.get())).run();
+            assertThat(simulation.getActiveCluster().listReports())
+                    .noneMatch(report -> report.verifiedPosition() >= fatalPosition.get());
+            injectOnAll(simulation, operator -> operator.rejectInput(fatalPosition.get()))
+                    .run();
             AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
             long acknowledgedCount = gaps.getAcknowledgedCount();
 

@@ -36,7 +36,8 @@ public final class BlockingBuild {
     }
 
     /** Makes the instance methods {@code methodName} of {@code type} start with a call of {@code hookName} in this class. */
-    private static JavaLauncher createLauncher(Path directory, Class<?> type, String methodName, String hookName) throws IOException {
+    private static JavaLauncher createLauncher(Path directory, Class<?> type, String methodName, String hookName)
+            throws IOException {
         MethodTransform insertCall = (method, element) -> {
             if (element instanceof CodeModel body) {
                 method.withCode(code -> body.forEach(code.aload(0)
@@ -51,8 +52,7 @@ public final class BlockingBuild {
         String resourceName = type.getName().replace('.', '/') + ".class";
         Path classFile = directory.resolve(resourceName);
         Files.createDirectories(classFile.getParent());
-        try (InputStream original =
-                Objects.requireNonNull(type.getResourceAsStream("/" + resourceName))) {
+        try (InputStream original = Objects.requireNonNull(type.getResourceAsStream("/" + resourceName))) {
             Files.write(
                     classFile,
                     ClassFile.of()

@@ -25,15 +25,12 @@ final class DocumentedCommands {
         this(pageName, scratchDirectory, deploymentDirectory, JavaLauncher.forThisBuild());
     }
 
-    DocumentedCommands(String pageName, Path scratchDirectory, Path deploymentDirectory, JavaLauncher build) throws IOException {
+    DocumentedCommands(String pageName, Path scratchDirectory, Path deploymentDirectory, JavaLauncher build)
+            throws IOException {
         page = Files.readString(Path.of("../../docs", pageName));
-        String command =
-                build
-                        .withOptions(List.of("-XX:+UseSerialGC"))
-                        .createCommandLine(List.of())
-                        .stream()
-                        .map(word -> "'" + word + "'")
-                        .collect(Collectors.joining(" "));
+        String command = build.withOptions(List.of("-XX:+UseSerialGC")).createCommandLine(List.of()).stream()
+                .map(word -> "'" + word + "'")
+                .collect(Collectors.joining(" "));
         Path script =
                 Files.writeString(scratchDirectory.resolve("lucerna"), "#!/bin/sh\nexec " + command + " \"$@\"\n");
         Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));

@@ -1,6 +1,10 @@
 package com.lucerna.exchange.system.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -9,7 +13,6 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
-import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.system.settlement.CommandRun;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,8 +24,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 /** Rejects a request on which every engine fails, with the faulty build still running afterwards. */
 final class FatalInputRunbookTest extends RunbookFixture {
@@ -41,7 +42,9 @@ final class FatalInputRunbookTest extends RunbookFixture {
             CompletableFuture<CommandResult> looping = submitFatalRequest(trader);
             Path hiddenLog = hideLog(1);
             Path otherHiddenLog = hideLog(2);
-            assertThat(runCommand(build, 0)).contains("stalled", "SetDeadManSwitch", "A majority has not signed").doesNotContain("has rejected");
+            assertThat(runCommand(build, 0))
+                    .contains("stalled", "SetDeadManSwitch", "A majority has not signed")
+                    .doesNotContain("has rejected");
             Files.createFile(buildDirectory.resolve("throw"));
             restoreLog(1, hiddenLog);
             restoreLog(2, otherHiddenLog);
@@ -51,14 +54,17 @@ final class FatalInputRunbookTest extends RunbookFixture {
             assertThat(looping.get(1, TimeUnit.MINUTES).code()).isEqualTo(ResultCode.EXPIRED);
 
             CompletableFuture<CommandResult> throwing = submitFatalRequest(trader);
-            new DocumentedCommands("runbooks.md", directory, exchange.getDeployment().directory(), build).runBlock(HEADING, 0);
+            new DocumentedCommands(
+                            "runbooks.md", directory, exchange.getDeployment().directory(), build)
+                    .runBlock(HEADING, 0);
             cluster.start();
             assertThat(throwing.get(1, TimeUnit.MINUTES).code()).isEqualTo(ResultCode.EXPIRED);
             assertThat(trader.cancelOrder(orderId).code()).isEqualTo(ResultCode.OK);
         }
         long epoch = registry.getStatus().latestEpoch() + 2;
         waitForCheckpoint(epoch + 1);
-        assertThat(CommandRun.runCommand(exchange.getDeployment().directory(), "replay", "archive-0", "--from-epoch", 0).expectSuccess())
+        assertThat(CommandRun.runCommand(exchange.getDeployment().directory(), "replay", "archive-0", "--from-epoch", 0)
+                        .expectSuccess())
                 .contains("epoch=" + epoch + " ");
     }
 
@@ -87,7 +93,9 @@ final class FatalInputRunbookTest extends RunbookFixture {
     /** Returns the final result, once the request is known to get none in time. */
     private static CompletableFuture<CommandResult> submitFatalRequest(ExchangeClient trader) {
         var failure = catchThrowableOfType(
-                ExchangeException.OutcomeUnknown.class, () -> trader.call(session -> session.submit(createFatalRequest()).getFirst()));
+                ExchangeException.OutcomeUnknown.class,
+                () -> trader.call(
+                        session -> session.submit(createFatalRequest()).getFirst()));
         return failure.getFinalOutcome();
     }
 
@@ -95,17 +103,25 @@ final class FatalInputRunbookTest extends RunbookFixture {
     private Path hideLog(int operatorId) throws IOException {
         Node operator = Node.ofOperator(1, operatorId);
         cluster.killNode(operator);
-        return Files.move(exchange.getDeployment().getDataDirectory(operator.getName()), directory.resolve(operator.getName()));
+        return Files.move(
+                exchange.getDeployment().getDataDirectory(operator.getName()), directory.resolve(operator.getName()));
     }
 
     private void restoreLog(int operatorId, Path hiddenLog) throws IOException {
-        Files.move(hiddenLog, exchange.getDeployment().getDataDirectory(Node.ofOperator(1, operatorId).getName()), StandardCopyOption.REPLACE_EXISTING);
+        Files.move(
+                hiddenLog,
+                exchange.getDeployment()
+                        .getDataDirectory(Node.ofOperator(1, operatorId).getName()),
+                StandardCopyOption.REPLACE_EXISTING);
     }
 
     private String runCommand(JavaLauncher build, int expectedExitCode, String... options) throws Exception {
-        List<String> arguments = new ArrayList<>(List.of("reject-input", "--dir", exchange.getDeployment().directory().toString()));
+        List<String> arguments = new ArrayList<>(List.of(
+                "reject-input", "--dir", exchange.getDeployment().directory().toString()));
         arguments.addAll(List.of(options));
-        Process process = new ProcessBuilder(build.createCommandLine(arguments)).redirectErrorStream(true).start();
+        Process process = new ProcessBuilder(build.createCommandLine(arguments))
+                .redirectErrorStream(true)
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
         return output;

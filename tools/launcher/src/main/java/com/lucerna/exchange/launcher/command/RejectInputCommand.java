@@ -17,6 +17,7 @@ import com.lucerna.exchange.replication.state.RejectedBatch;
 import com.lucerna.exchange.storage.OfflineLogEditor;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
+import com.lucerna.exchange.volume.Volume;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +25,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import com.lucerna.exchange.volume.Volume;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /**
  * {@code lucerna reject-input}. A result is released only once a majority has computed it. So a majority that is stopped, after
@@ -42,7 +42,10 @@ public final class RejectInputCommand implements Subcommand, Runnable {
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
 
-    @Option(names = "--generation", paramLabel = "G", description = "The active cluster. Needed only during an upgrade.")
+    @Option(
+            names = "--generation",
+            paramLabel = "G",
+            description = "The active cluster. Needed only during an upgrade.")
     private @Nullable Integer requestedGeneration;
 
     @Option(
@@ -86,7 +89,8 @@ public final class RejectInputCommand implements Subcommand, Runnable {
         FatalEntry fatal = operators.stream()
                 .flatMap(node -> FatalEntry.findFatalEntry(deployment, node.getName()).stream())
                 .findFirst()
-                .orElseThrow(() -> new UserInputException("this build executes every entry of this host's logs, so nothing is rejected"));
+                .orElseThrow(() -> new UserInputException(
+                        "this build executes every entry of this host's logs, so nothing is rejected"));
         LogEntry entry = fatal.entry();
         System.out.println("position=" + entry.getPosition() + " fails: " + fatal.failure());
         fatal.describeInputs().forEach(line -> System.out.println("  " + line));
@@ -104,14 +108,16 @@ public final class RejectInputCommand implements Subcommand, Runnable {
                 Digest.computeSha256(entry.copyBytes()));
     }
 
-    private void signRejection(LocalCluster cluster, List<Node> operators, InputRejection rejection, RejectionSignatures signatures) {
+    private void signRejection(
+            LocalCluster cluster, List<Node> operators, InputRejection rejection, RejectionSignatures signatures) {
         // The first check keeps an exchange running that has passed the entry, and only the second one is final.
         checkGateways(cluster, rejection);
         for (Node operator : operators) {
             editEntry(cluster, operator, rejection, _ -> {
                 checkGateways(cluster, rejection);
                 signatures.signRejection(rejection, operator);
-                System.out.println(operator.getName() + " has signed the rejection of position=" + rejection.position());
+                System.out.println(
+                        operator.getName() + " has signed the rejection of position=" + rejection.position());
             });
         }
     }
@@ -120,28 +126,36 @@ public final class RejectInputCommand implements Subcommand, Runnable {
         List<Node> gateways = Node.listGateways(cluster.getDeployment());
         Map<Node, JsonNode> statuses = cluster.getStatusClient().readStatuses(gateways, StatusClient.COMMAND_TIMEOUT);
         for (Node gateway : gateways) {
-            JsonNode released = statuses.containsKey(gateway) ? statuses.get(gateway).get("released") : null;
+            JsonNode released =
+                    statuses.containsKey(gateway) ? statuses.get(gateway).get("released") : null;
             if (released == null && !isLossAccepted) {
-                throw new UserInputException(gateway.getName() + " does not report which results it has released; start it with this release, or repeat with --accept-loss");
+                throw new UserInputException(
+                        gateway.getName()
+                                + " does not report which results it has released; start it with this release, or repeat with --accept-loss");
             }
             int generation = released == null ? 0 : released.path("generation").asInt();
             if (released != null
                     && (generation > rejection.generation()
-                            || (generation == rejection.generation() && released.path("logIndex").asLong() >= rejection.logIndex()))) {
+                            || (generation == rejection.generation()
+                                    && released.path("logIndex").asLong() >= rejection.logIndex()))) {
                 throw createReleasedError(gateway, rejection);
             }
         }
     }
 
     /** Returns whether any log has changed. */
-    private static boolean applyRejections(LocalCluster cluster, List<Node> operators, List<InputRejection> rejections) {
+    private static boolean applyRejections(
+            LocalCluster cluster, List<Node> operators, List<InputRejection> rejections) {
         boolean hasChanged = false;
         for (InputRejection rejection : rejections) {
             for (Node operator : operators) {
                 hasChanged |= editEntry(cluster, operator, rejection, entry -> {
                     OfflineLogEditor.replacePayload(
-                            openLogVolume(cluster, operator), rejection.logIndex(), RejectedBatch.expireRequests(entry));
-                    System.out.println(operator.getName() + " has rejected the requests of position=" + rejection.position());
+                            openLogVolume(cluster, operator),
+                            rejection.logIndex(),
+                            RejectedBatch.expireRequests(entry));
+                    System.out.println(
+                            operator.getName() + " has rejected the requests of position=" + rejection.position());
                 });
             }
         }
@@ -149,7 +163,8 @@ public final class RejectInputCommand implements Subcommand, Runnable {
     }
 
     /** Stops {@code operator} and runs {@code action} under the lock of its log, if that holds the entry. Returns whether it does. */
-    private static boolean editEntry(LocalCluster cluster, Node operator, InputRejection rejection, Consumer<LogEntry> action) {
+    private static boolean editEntry(
+            LocalCluster cluster, Node operator, InputRejection rejection, Consumer<LogEntry> action) {
         Volume volume = openLogVolume(cluster, operator);
         if (readEntry(volume, rejection).isEmpty()) {
             return false;
@@ -169,7 +184,8 @@ public final class RejectInputCommand implements Subcommand, Runnable {
 
     private static void checkOutputMark(LocalCluster cluster, Node operator, InputRejection rejection) {
         try (var file = new OutputMarkFile(
-                new DirectVolume(cluster.getDeployment().getSnapshotDirectory(operator.getName())), SystemNanoClock.INSTANCE)) {
+                new DirectVolume(cluster.getDeployment().getSnapshotDirectory(operator.getName())),
+                SystemNanoClock.INSTANCE)) {
             if (file.getMark().position() >= rejection.position()) {
                 throw createReleasedError(operator, rejection);
             }
@@ -184,7 +200,9 @@ public final class RejectInputCommand implements Subcommand, Runnable {
             }
             byte[] bytes = new byte[log.getLength()];
             log.getBuffer().getBytes(log.getOffset(), bytes);
-            return Optional.of(bytes).filter(_ -> Digest.computeSha256(bytes).equals(rejection.entryHash())).map(LogEntry::fromBytes);
+            return Optional.of(bytes)
+                    .filter(_ -> Digest.computeSha256(bytes).equals(rejection.entryHash()))
+                    .map(LogEntry::fromBytes);
         }
     }
 
@@ -193,7 +211,7 @@ public final class RejectInputCommand implements Subcommand, Runnable {
     }
 
     private static UserInputException createReleasedError(Node server, InputRejection rejection) {
-        return new UserInputException(server.getName() + " has released results at or after position=" + rejection.position()
-                + ", so that batch cannot be rejected; run a build that executes it");
+        return new UserInputException(server.getName() + " has released results at or after position="
+                + rejection.position() + ", so that batch cannot be rejected; run a build that executes it");
     }
 }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+
 /** The signatures of {@link InputRejection}s, one in each file of a directory, which operators on separate hosts copy to each other. */
 record RejectionSignatures(Deployment deployment) {
     private static final String SUFFIX = ".signature";
@@ -35,10 +36,12 @@ record RejectionSignatures(Deployment deployment) {
     void signRejection(InputRejection rejection, Node operator) {
         var writer = new CanonicalWriter();
         rejection.writeTo(writer);
-        MemberSignature.signStatement(operator.id(), DeploymentIdentities.loadSigningKey(deployment, operator.getName()), rejection)
+        MemberSignature.signStatement(
+                        operator.id(), DeploymentIdentities.loadSigningKey(deployment, operator.getName()), rejection)
                 .writeTo(writer);
         DurableFiles.replaceFile(
-                getDirectory().resolve(rejection.position() + "-" + rejection.term() + "-" + operator.getName() + SUFFIX),
+                getDirectory()
+                        .resolve(rejection.position() + "-" + rejection.term() + "-" + operator.getName() + SUFFIX),
                 HexFormat.of().formatHex(writer.toBytes()) + "\n",
                 DurableFiles.Access.PUBLIC);
     }
@@ -50,7 +53,8 @@ record RejectionSignatures(Deployment deployment) {
         Map<InputRejection, Set<Integer>> signerIds = new HashMap<>();
         for (Path file : listFiles()) {
             try {
-                var reader = new CanonicalReader(HexFormat.of().parseHex(TomlFiles.readText(file).strip()));
+                var reader = new CanonicalReader(
+                        HexFormat.of().parseHex(TomlFiles.readText(file).strip()));
                 InputRejection rejection = InputRejection.readFrom(reader);
                 MemberSignature signature = MemberSignature.readFrom(reader);
                 if (rejection.generation() == generation && cluster.verifySignature(rejection, signature)) {
@@ -63,7 +67,9 @@ record RejectionSignatures(Deployment deployment) {
         return signerIds.entrySet().stream()
                 .filter(entry -> entry.getValue().size() >= cluster.getMajorityCount())
                 .map(Map.Entry::getKey)
-                .filter(rejection -> rejection.exchangeId().equals(deployment.exchange().exchangeId()) && rejection.historyId() == historyId)
+                .filter(rejection ->
+                        rejection.exchangeId().equals(deployment.exchange().exchangeId())
+                                && rejection.historyId() == historyId)
                 .toList();
     }
 

@@ -34,11 +34,12 @@ public final class SnapshotSaver {
     /** A save should take at most this fraction of an epoch, so that the engine can freeze at the next one. */
     private static final int EPOCH_FRACTION_DENOMINATOR = 3;
 
-    /** Withdrawals wait for the checkpoint, so a save is paced to end within this time, and continues at a higher rate after it. */
-    private static final long LATE_SAVE_NS = TimeUnit.SECONDS.toNanos(20);
-
+    /** Withdrawals wait for the checkpoint, and a restart replays the log since the last one, so a save is paced to end within this time. */
+    private static final long MAX_SAVE_NS = TimeUnit.SECONDS.toNanos(15);
+    /** A save that is behind its deadline speeds up to at most this rate. */
     private static final long LATE_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
-
+    /** One thread encodes at about twice this rate. Below it, further threads would only take CPUs from the order path. */
+    private static final long SHARED_ENCODING_BYTES_PER_SECOND = 64 * Pacer.BYTES_PER_MIB;
     /** A low estimate, for a state that has outgrown its last snapshot. */
     private static final int BYTES_PER_RECORD = 24;
     /** The share of its bytes, as a divisor, for which a block is charged while the log is idle. */
@@ -67,7 +68,14 @@ public final class SnapshotSaver {
     private @Nullable ClusterState previousState;
     private long lastDurationMs;
 
-    private record Save(FrozenEpoch epoch, StateEncoder encoder, VolumeFile file, Pacer pacer, long startNs) {}
+    private record Save(
+            FrozenEpoch epoch,
+            StateEncoder encoder,
+            VolumeFile file,
+            Pacer pacer,
+            long startNs,
+            long deadlineNs,
+            long expectedBytes) {}
 
     public SnapshotSaver(
             NanoClock clock, SnapshotSettings settings, Metrics metrics, SnapshotStore store, Certifier certifier) {
@@ -127,7 +135,13 @@ public final class SnapshotSaver {
     private void openSave(FrozenEpoch epoch) {
         delayedEpoch = null;
         try {
-            var pacer = new Pacer(clock, chooseBytesPerSecond(epoch));
+            long durationNs = chooseDurationNs(epoch.cluster().copyState());
+            long expectedBytes = estimateBytes(epoch);
+            var pacer = new Pacer(
+                    clock,
+                    Math.max(
+                            settings.saveMibPerSecond() * Pacer.BYTES_PER_MIB,
+                            computeBytesPerSecond(expectedBytes, durationNs)));
             var leaves = new LeavesWriter(store.getVolume().create(SnapshotStore.SCRATCH_LEAVES_NAME), io);
             leavesWriter = leaves;
             save = new Save(
@@ -138,7 +152,9 @@ public final class SnapshotSaver {
                     }),
                     store.openChunkFile(SnapshotStore.SCRATCH_NAME),
                     pacer,
-                    clock.nanoTime());
+                    clock.nanoTime(),
+                    clock.nanoTime() + durationNs,
+                    expectedBytes);
             savingGauge.setValue(1);
         } finally {
             if (save == null) {
@@ -154,6 +170,9 @@ public final class SnapshotSaver {
             openSave(delayedEpoch);
         }
         Save current = Objects.requireNonNull(save);
+        if (current.pacer().getBytesPerSecond() * (isLogIdle ? IDLE_SPEEDUP : 1) >= SHARED_ENCODING_BYTES_PER_SECOND) {
+            current.encoder().startThreads();
+        }
         try {
             if (chunk == null || writtenBytes == chunk.length()) {
                 chunk = current.encoder().encodeNextChunk(chunkBuffer);
@@ -163,9 +182,7 @@ public final class SnapshotSaver {
                 finishSave(current);
             } else {
                 int blockBytes = io.writeChunkBlock(current.file(), chunk, chunkBuffer.byteArray(), writtenBytes);
-                if (clock.nanoTime() - current.startNs() > LATE_SAVE_NS) {
-                    current.pacer().raiseRate(LATE_BYTES_PER_SECOND);
-                }
+                keepDeadline(current, chunk.fileOffset());
                 current.pacer().consumeBytes(isLogIdle ? blockBytes / IDLE_SPEEDUP : blockBytes);
                 writtenBytes += blockBytes;
             }
@@ -173,6 +190,19 @@ public final class SnapshotSaver {
             abandonSave();
             throw e;
         }
+    }
+
+    /** A pacer does not make up for the time in which this thread encodes or waits for a CPU, so the rate follows what remains. */
+    private void keepDeadline(Save current, long savedBytes) {
+        long remainingNs = current.deadlineNs() - clock.nanoTime();
+        long requiredRate = remainingNs > 0
+                ? computeBytesPerSecond(current.expectedBytes() - savedBytes, remainingNs)
+                : Long.MAX_VALUE;
+        current.pacer().raiseRate(Math.min(requiredRate, LATE_BYTES_PER_SECOND));
+    }
+
+    private static long computeBytesPerSecond(long byteCount, long durationNs) {
+        return (long) (byteCount * 1e9 / durationNs);
     }
 
     public void expediteSave() {
@@ -226,19 +256,21 @@ public final class SnapshotSaver {
                 lastDurationMs);
     }
 
-    private long chooseBytesPerSecond(FrozenEpoch epoch) {
-        ClusterState state = epoch.cluster().copyState();
-        long durationMs = TimeUnit.NANOSECONDS.toMillis(LATE_SAVE_NS);
+    private long chooseDurationNs(ClusterState state) {
+        long durationMs = TimeUnit.NANOSECONDS.toMillis(MAX_SAVE_NS);
         if (previousState != null && state.getEpoch() > previousState.getEpoch()) {
             long epochLengthMs =
                     (state.getTimeMs() - previousState.getTimeMs()) / (state.getEpoch() - previousState.getEpoch());
             durationMs = Math.clamp(epochLengthMs / EPOCH_FRACTION_DENOMINATOR, 1, durationMs);
         }
         previousState = state;
+        return TimeUnit.MILLISECONDS.toNanos(durationMs);
+    }
+
+    private long estimateBytes(FrozenEpoch epoch) {
         List<SnapshotManifest> manifests = store.getManifests();
-        long expectedBytes = Math.max(
+        return Math.max(
                 manifests.isEmpty() ? 0 : manifests.getFirst().getFileBytes(),
                 epoch.engine().getRecordCount() * BYTES_PER_RECORD);
-        return Math.max(settings.saveMibPerSecond() * Pacer.BYTES_PER_MIB, expectedBytes * 1000 / durationMs);
     }
 }
