@@ -94,9 +94,9 @@ test("answers the calls of a starting bot, and refuses the modes that do not exi
   const account = await maker.callRest("accountInformationV2");
   assert.deepEqual([Number(account.availableBalance), account.positions[0].positionAmt], [10_000, "0.000"]);
 
-  await assert.rejects(maker.callRest("changeInitialLeverage", { symbol, leverage: 2 }), { code: -4028 });
+  await assert.rejects(maker.callRest("changeInitialLeverage", { symbol, leverage: 0 }), { code: -4028 });
   await assert.rejects(maker.callRest("changeInitialLeverage", { symbol, leverage: 1_001 }), { code: -4028 });
-  await assert.rejects(maker.callRest("changeMarginType", { symbol, marginType: "ISOLATED" }), { code: -1130 });
+  await assert.rejects(maker.callRest("changeMarginType", { symbol, marginType: "PORTFOLIO" }), { code: -1130 });
   await assert.rejects(maker.callRest("changePositionMode", { dualSidePosition: "true" }), { code: -1130 });
   await assert.rejects(maker.callRest("changeMultiAssetsMode", { multiAssetsMargin: "true" }), { code: -1130 });
   await assert.rejects(placeMarket(maker, "BUY", 1, { price: 99 }), { code: -1104 });

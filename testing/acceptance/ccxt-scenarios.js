@@ -3,13 +3,14 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import ccxt from "ccxt";
+import { Bots } from "./bots.js";
 import { Deployment, waitUntil } from "./deployment.js";
 import { Firm } from "./firm.js";
 
 const SYMBOL = "BTC/USDT:USDT";
 const deployment = new Deployment(process.env.LUCERNA_DIR);
 const clients = [];
-let maker, makerElsewhere, taker, takerElsewhere, makerAccount, oracle, firm;
+let maker, makerElsewhere, taker, takerElsewhere, makerAccount, oracle, firm, bots;
 
 function createClient(account, gatewayIndex) {
   const host = `127.0.0.1:${deployment.listWebPorts()[gatewayIndex]}`;
@@ -40,6 +41,12 @@ const waitForLogin = (client) =>
   waitUntil("the key is logged in", () =>
     client.fapiPrivateV3GetAccount().catch((error) => (hasCode(-1008)(error) ? false : error)),
   );
+
+async function connectClient(key, gatewayIndex) {
+  const client = createClient(key, gatewayIndex);
+  await waitForLogin(client);
+  return client;
+}
 
 before(async () => {
   await deployment.run("cluster", "up");
@@ -174,7 +181,7 @@ test("takes CCXT's own order parameters over WebSocket, and lists all best price
 });
 
 test("runs the start-up calls of a bot, and places and cancels a stop", async () => {
-  await assert.rejects(taker.setLeverage(5, SYMBOL), hasCode(-4028));
+  await assert.rejects(taker.setLeverage(125, SYMBOL), hasCode(-4028));
   await taker.setLeverage((await taker.fetchLeverage(SYMBOL)).longLeverage, SYMBOL);
   await taker.setMarginMode("cross", SYMBOL);
   assert.equal((await taker.fetchPositionMode(SYMBOL)).hedged, false);
@@ -253,14 +260,18 @@ test("reports no success and no missing order for cancels without a majority", a
 });
 
 test("an owner funds two sub-accounts, blocks one, and pays the rates of its fee tier", async () => {
-  firm = await Firm.createFirm(deployment, async (key, gatewayIndex) => {
-    const client = createClient(key, gatewayIndex);
-    await waitForLogin(client);
-    return client;
-  });
+  firm = await Firm.createFirm(deployment, connectClient);
   await firm.checkFeeTierChange();
   await firm.blockRunningBot();
   await firm.checkState();
+});
+
+test("the calls of freqtrade and Hummingbot open, protect and close a position", async () => {
+  bots = new Bots(deployment, oracle, connectClient);
+  await bots.listMarket();
+  await bots.runFreqtrade();
+  await bots.runHummingbot();
+  await bots.openIsolatedPosition();
 });
 
 test("keeps watching the book, trades and orders through a leader kill and an upgrade", async () => {
@@ -329,6 +340,8 @@ test("keeps watching the book, trades and orders through a leader kill and an up
 });
 
 test("the owner's transfers, block and fee tier outlast the leader kill and the upgrade", () => firm.checkState());
+
+test("an isolated position outlasts them too, and a gap then costs only its margin", () => bots.checkGap());
 
 test("watches both sides of a deleveraging among the accounts' trades", async () => {
   const account = await deployment.createAccount("read,trade");

@@ -86,6 +86,7 @@ before(async () => {
   await waitUntil("every stream runs", () => replyCount >= Object.keys(subscriptions).length);
   await compareCall("newOrder", bid);
   await compareCall("newOrder", { ...bid, side: "SELL", quantity: 2, price: 100 });
+  await compareCall("changeMarginType", { symbol, marginType: "ISOLATED" }, taker);
   await compareCall("newOrder", { symbol, side: "BUY", type: "MARKET", quantity: 1 }, taker);
 });
 
@@ -109,6 +110,8 @@ test("compares the replies to REST calls", async () => {
   const { brackets } = await compareCall("notionalAndLeverageBrackets", { symbol });
   await compareCall("changeInitialLeverage", { symbol, leverage: brackets[0].initialLeverage });
   await compareCall("changeMarginType", { symbol, marginType: "CROSSED" });
+  await compareCall("modifyIsolatedPositionMargin", { symbol, amount: 1, type: 1 }, taker);
+  await compareCall("getPositionMarginChangeHistory", { symbol }, taker);
   await compareCall("changePositionMode", { dualSidePosition: "false" });
   await compareCall("changeMultiAssetsMode", { multiAssetsMargin: "false" });
   const candleMethods = `klineCandlestickData continuousContractKlineCandlestickData markPriceKlineCandlestickData
@@ -223,9 +226,9 @@ test("uses only Binance's error codes, each with its meaning", () => {
     BadSymbol: [-1121],
     InvalidOrder: [-2010, -2022, -4116],
     OrderNotFound: [-2011, -2013],
-    InsufficientFunds: [-2018, -2019],
+    InsufficientFunds: [-2018, -2019, -4050, -4051],
     OrderImmediatelyFillable: [-2021],
-    OperationRejected: [-2025, -2027, -4131],
+    OperationRejected: [-2025, -2027, -2028, -4047, -4048, -4054, -4131, -4161],
     OrderNotFillable: [-5021, -5022],
   });
 });

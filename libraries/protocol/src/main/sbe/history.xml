@@ -14,6 +14,7 @@
       <validValue name="TRADES">5</validValue>
       <validValue name="FUNDING_RATES">6</validValue>
       <validValue name="CANDLES">7</validValue>
+      <validValue name="MARGIN_ADJUSTMENTS" sinceVersion="4">12</validValue>
     </enum>
     <enum name="LedgerKind" encodingType="uint8">
       <validValue name="OPENING_BALANCE">0</validValue>

@@ -87,6 +87,9 @@
       <validValue name="REDUCE_ONLY_REQUIRED" sinceVersion="4">45</validValue>
       <validValue name="ORDER_NOTIONAL_LIMIT" sinceVersion="4">46</validValue>
       <validValue name="POSITION_NOTIONAL_LIMIT" sinceVersion="4">47</validValue>
+            <validValue name="POSITION_OPEN" sinceVersion="4">48</validValue>
+            <validValue name="ORDERS_OPEN" sinceVersion="4">49</validValue>
+            <validValue name="MARGIN_MODE" sinceVersion="4">50</validValue>
       <validValue name="BAD_SIGNATURE">60</validValue>
       <validValue name="STALE_ADMIN_SEQUENCE">61</validValue>
       <validValue name="INVALID_PARAMETER">62</validValue>
@@ -153,7 +156,17 @@
       <validValue name="ACCOUNT" sinceVersion="4">0</validValue>
       <validValue name="SESSION" sinceVersion="4">1</validValue>
     </enum>
-    <enum name="BookAction" encodingType="uint8">
+    <enum name="MarginMode" encodingType="uint8">
+            <validValue name="CROSS" sinceVersion="4">0</validValue>
+            <validValue name="ISOLATED" sinceVersion="4">1</validValue>
+        </enum>
+        <!-- SETTING is a new leverage or margin mode. The engine moves margin with AUTOMATIC, and AdjustMargin with REQUESTED. -->
+        <enum name="MarginReason" encodingType="uint8">
+            <validValue name="SETTING" sinceVersion="4">0</validValue>
+            <validValue name="AUTOMATIC" sinceVersion="4">1</validValue>
+            <validValue name="REQUESTED" sinceVersion="4">2</validValue>
+        </enum>
+        <enum name="BookAction" encodingType="uint8">
       <validValue name="ADD">0</validValue>
       <validValue name="REDUCE">1</validValue>
       <validValue name="REMOVE">2</validValue>
@@ -294,7 +307,27 @@
     <data name="commands" id="3" type="Bytes"/>
   </sbe:message>
 
-  <!-- ===== Commands of an owner (44-49), which is a trader's account that is no sub-account. With INVALID_PARAMETER, the
+  <!-- ===== Commands of margin (41-43), which need the trade scope ===== -->
+
+    <!-- The initial margin in the market becomes at least notional / leverage. 0 selects the margin tiers alone. -->
+    <sbe:message name="SetLeverage" id="41" sinceVersion="4">
+        <field name="marketId" id="1" type="uint16"/>
+        <field name="leverage" id="2" type="int32"/>
+    </sbe:message>
+
+    <!-- A change needs no position and no open order in the market. -->
+    <sbe:message name="SetMarginMode" id="42" sinceVersion="4">
+        <field name="marketId" id="1" type="uint16"/>
+        <field name="marginMode" id="2" type="MarginMode"/>
+    </sbe:message>
+
+    <!-- Moves cash to an isolated position, or with a negative amount from it. The Result value is the position's cash. -->
+    <sbe:message name="AdjustMargin" id="43" sinceVersion="4">
+        <field name="marketId" id="1" type="uint16"/>
+        <field name="amount" id="2" type="int64"/>
+    </sbe:message>
+
+    <!-- ===== Commands of an owner (44-49), which is a trader's account that is no sub-account. With INVALID_PARAMETER, the
        orderId of the Result is the id of the field ===== -->
   <!-- Needs the manage scope. name is unique for the owner, starts with a letter, has letters, digits, '-' and '_', and is not "owner". The Result value is the id of the
        sub-account, also with ALREADY_EXISTS. The gateway sets minId, here and in CreateKey. -->
@@ -520,8 +553,9 @@
     <field name="expireTimeMs" id="18" type="OptionalInt64" sinceVersion="2"/>
     <data name="clientOrderId" id="12" type="ShortText"/>
   </sbe:message>
-  <!-- positionLots, positionCost and cash are the values after the fill. The fee of a LIQUIDATION fill is the penalty,
-       which goes to the insurance fund. -->
+  <!-- positionLots, positionCost and cash are the values after the fill. The fee of a LIQUIDATION fill is the penalty, which goes to the insurance fund.
+         isolatedCash is the part of cash that all isolated positions hold, and positionCash that of this one. An account that
+         has never chosen a leverage or a margin mode gets the event without the last three fields. -->
   <sbe:message name="FillEvent" id="61">
     <field name="sequence" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>
@@ -538,6 +572,9 @@
     <field name="positionCost" id="13" type="int64"/>
     <field name="cash" id="14" type="int64"/>
     <field name="timeMs" id="15" type="int64"/>
+        <field name="isolatedCash" id="16" type="OptionalInt64" sinceVersion="4"/>
+        <field name="positionCash" id="17" type="OptionalInt64" sinceVersion="4"/>
+        <field name="marginMode" id="18" type="MarginMode" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="BalanceEvent" id="62">
     <field name="sequence" id="1" type="int64"/>
@@ -545,8 +582,26 @@
     <field name="reason" id="3" type="BalanceReason"/>
     <field name="amount" id="4" type="int64"/>
     <field name="cash" id="5" type="int64"/>
-    <field name="timeMs" id="6" type="int64"/>
-  </sbe:message>
+        <field name="timeMs" id="6" type="int64"/>
+        <field name="isolatedCash" id="7" type="OptionalInt64" sinceVersion="4"/>
+    </sbe:message>
+
+    <!-- amount has moved to the market's isolated position, which leaves cash unchanged. The other fields are the values after
+         the event, as in a FillEvent. -->
+    <sbe:message name="MarginEvent" id="63" sinceVersion="4">
+        <field name="sequence" id="1" type="int64"/>
+        <field name="marketId" id="2" type="uint16"/>
+        <field name="reason" id="3" type="MarginReason"/>
+        <field name="marginMode" id="4" type="MarginMode"/>
+        <field name="leverage" id="5" type="int32"/>
+        <field name="amount" id="6" type="int64"/>
+        <field name="positionLots" id="7" type="int64"/>
+        <field name="positionCost" id="8" type="int64"/>
+        <field name="cash" id="9" type="int64"/>
+        <field name="isolatedCash" id="10" type="int64"/>
+        <field name="positionCash" id="11" type="int64"/>
+        <field name="timeMs" id="12" type="int64"/>
+    </sbe:message>
 
   <!-- ===== Queries (70-79, 96-99) and replies (80-95). A query changes nothing and gets one reply, or a QueryError ===== -->
   <!-- Private queries (70-72) read the account of the session and are linearizable. -->
@@ -620,8 +675,10 @@
   <sbe:message name="QueryError" id="80">
     <field name="code" id="1" type="ResultCode"/>
   </sbe:message>
-  <!-- sequence is that of the last event of the account. lots and cost are negative for a short position. -->
-  <sbe:message name="AccountReply" id="81">
+  <!-- sequence is that of the last event of the account. lots and cost are negative for a short position.
+         cash and equity include the isolated positions; the margins and withdrawable do not. margins has the markets with a chosen
+         leverage, isolated margin or isolated cash, and the amounts of each one's isolated position. -->
+    <sbe:message name="AccountReply" id="81">
     <field name="accountId" id="1" type="int32"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="cash" id="3" type="int64"/>
@@ -640,6 +697,14 @@
       <field name="openBuyLots" id="16" type="int64"/>
       <field name="openSellLots" id="17" type="int64"/>
     </group>
+        <group name="margins" id="18" sinceVersion="4">
+            <field name="marketId" id="19" type="uint16"/>
+            <field name="marginMode" id="20" type="MarginMode"/>
+            <field name="leverage" id="21" type="int32"/>
+            <field name="cash" id="22" type="int64"/>
+            <field name="equity" id="23" type="int64"/>
+            <field name="withdrawable" id="24" type="int64"/>
+        </group>
   </sbe:message>
   <!-- updateTimeMs is the time of the last event of the order, or 0 if that is unknown. reason is why the order
        closed, or PLACED if it is open or that is unknown. requestedLots is

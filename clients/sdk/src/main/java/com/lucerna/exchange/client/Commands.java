@@ -6,6 +6,7 @@ import static com.lucerna.exchange.client.WireFields.checkMarketId;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.sbe.AdjustMarginEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.DeleteKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsEncoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteEncoder;
@@ -29,6 +31,8 @@ import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeEncoder;
+import com.lucerna.exchange.protocol.sbe.SetLeverageEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMarginModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionEncoder;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateEncoder;
@@ -198,6 +202,27 @@ public final class Commands {
     /** Ends the freeze and the window of a quote group. */
     public Commands resetQuoteProtection(int groupId) {
         return append(list.begin(new ResetQuoteProtectionEncoder()).groupId(WireFields.checkGroupId(groupId)));
+    }
+
+    /** Makes the initial margin in a market at least its notional divided by {@code leverage}; 0 selects the tiers alone. This and the next two methods need rules version 5. */
+    public Commands setLeverage(int marketId, int leverage) {
+        return append(list.begin(new SetLeverageEncoder())
+                .marketId(checkMarketId(marketId))
+                .leverage(leverage));
+    }
+
+    /** A change needs no position and no open order in the market. */
+    public Commands setMarginMode(int marketId, MarginMode mode) {
+        return append(list.begin(new SetMarginModeEncoder())
+                .marketId(checkMarketId(marketId))
+                .marginMode(mode));
+    }
+
+    /** Moves {@code amount} cash units to an isolated position, or a negative one from it. The result's value is the position's cash. */
+    public Commands adjustMargin(int marketId, long amount) {
+        return append(list.begin(new AdjustMarginEncoder())
+                .marketId(checkMarketId(marketId))
+                .amount(amount));
     }
 
     /** Acts on the listen key of the session's API key, as the web API does. It needs rules version 5. */

@@ -131,6 +131,7 @@ final class AccountStreamTest implements AccountStream.Listener {
             AccountReplyEncoder account =
                     writer.begin(new AccountReplyEncoder()).sequence(LAST_SEQUENCE);
             account.positionsCount(0);
+            account.marginsCount(0);
             return account;
         }
         long fromId =

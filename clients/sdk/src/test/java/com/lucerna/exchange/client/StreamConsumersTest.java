@@ -189,6 +189,7 @@ final class StreamConsumersTest {
         session.unsubscribe(FeedKind.ACCOUNT, 0);
         AccountReplyEncoder account = writer.begin(new AccountReplyEncoder()).sequence(8);
         account.positionsCount(0);
+        account.marginsCount(0);
         answerRead(account);
         fixture.advanceTime(RESUBSCRIBE_DELAY_MS);
 
@@ -223,6 +224,7 @@ final class StreamConsumersTest {
         var start = AccountStream.startStream(fixture.session, 0, recorder);
         AccountReplyEncoder account = writer.begin(new AccountReplyEncoder()).sequence(lastSequence);
         account.positionsCount(0);
+        account.marginsCount(0);
         answerRead(account);
         assertThat(start).isCompleted();
         return recorder;

@@ -9,8 +9,8 @@ public enum MessageRole {
     /** Its enum values are not validated, because the gateway has a specific answer to each undefined one. */
     CLIENT_FRAME(130, 149);
 
-    private static final int FIRST_OWNER_COMMAND_ID = 44;
-    private static final int LAST_OWNER_COMMAND_ID = 49;
+    private static final int FIRST_EXTRA_COMMAND_ID = 41;
+    private static final int LAST_EXTRA_COMMAND_ID = 49;
     private static final int FIRST_ADMIN_QUERY_ID = 96;
     private static final int LAST_ADMIN_QUERY_ID = 99;
 
@@ -24,7 +24,7 @@ public enum MessageRole {
 
     boolean includesTemplate(int templateId) {
         return (templateId >= firstTemplateId && templateId <= lastTemplateId)
-                || (this == COMMAND && templateId >= FIRST_OWNER_COMMAND_ID && templateId <= LAST_OWNER_COMMAND_ID)
+                || (this == COMMAND && templateId >= FIRST_EXTRA_COMMAND_ID && templateId <= LAST_EXTRA_COMMAND_ID)
                 || (this == QUERY && templateId >= FIRST_ADMIN_QUERY_ID && templateId <= LAST_ADMIN_QUERY_ID);
     }
 }

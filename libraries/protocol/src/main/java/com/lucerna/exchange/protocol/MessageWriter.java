@@ -1,6 +1,7 @@
 package com.lucerna.exchange.protocol;
 
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -22,6 +23,11 @@ public final class MessageWriter {
      */
     public static int getHeader(int templateId) {
         return HEADERS_BY_TEMPLATE_ID[templateId];
+    }
+
+    /** Returns the header of a template without the fields that were added after {@code version}. */
+    public static int getEarlierHeader(int templateId, int version) {
+        return Objects.requireNonNull(MessageLayout.findLayout(templateId)).packHeader(version);
     }
 
     /** Writes the header and a zeroed block at {@code messageOffset}, and returns {@code encoder} pointing at it. */

@@ -29,9 +29,10 @@ import org.junit.jupiter.api.Test;
 final class ServerFrameValidationTest {
     private static final List<byte[]> MESSAGES = List.of(
             encode(new OrderEventEncoder(), event -> event.clientOrderId("a")),
-            encode(
-                    new AccountReplyEncoder(),
-                    reply -> reply.positionsCount(2).next().next()),
+            encode(new AccountReplyEncoder(), reply -> {
+                reply.positionsCount(2).next().next();
+                reply.marginsCount(1).next();
+            }),
             encode(new OrdersReplyEncoder(), reply -> {
                 reply.ordersCount(2).next().clientOrderId("a").next().clientOrderId("bc");
                 reply.putCursor(new byte[3], 0, 3);

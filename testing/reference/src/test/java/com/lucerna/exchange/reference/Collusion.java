@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -140,6 +142,55 @@ final class Collusion implements AutoCloseable {
                 .anyMatch(result -> result.code() == ResultCode.OK);
     }
 
+    /** Changes a colluder's margin mode and leverage, or moves all the isolated margin that the engine allows. */
+    void changeMargin() {
+        int marketId = draws.pickElement(MARKET_IDS);
+        int sign = draws.pickOne(-1, -1, 1);
+        List<EncodedMessage> commands = draws.drawChance(0.6)
+                ? List.of(
+                        Commands.encodeMarginMode(
+                                marketId, draws.drawChance(0.85) ? MarginMode.ISOLATED : MarginMode.CROSS),
+                        Commands.encodeLeverage(marketId, draws.pickOne(0, 0, 0, 1, 3, 25)))
+                : LongStream.iterate(1L << 42, amount -> amount > 0, amount -> amount / 2)
+                        .mapToObj(amount -> Commands.encodeAdjustMargin(marketId, sign * amount))
+                        .toList();
+        driver.executeInputs(driver.encodeNextRequests(draws.pickElement(colluderIds), commands));
+    }
+
+    long countIsolatedPositions() {
+        return colluderIds.stream()
+                .flatMap(id -> listEquities(id).stream().skip(1))
+                .filter(equity -> equity != 0)
+                .count();
+    }
+
+    /** Returns the equity of an account's cross margin, and then of each isolated position. Each can be abandoned alone. */
+    private List<Long> listEquities(int accountId) {
+        AccountReplyDecoder account = driver.queryAccount(accountId);
+        List<Long> equities = new ArrayList<>();
+        account.positions().forEach(_ -> {});
+        account.margins().forEach(margin -> equities.add(margin.equity()));
+        equities.addFirst(
+                account.equity() - equities.stream().mapToLong(Long::longValue).sum());
+        return equities;
+    }
+
+    private long sumDeficits(int accountId) {
+        return listEquities(accountId).stream()
+                .mapToLong(equity -> Math.max(0, -equity))
+                .sum();
+    }
+
+    private long sumWithdrawable(int accountId) {
+        AccountReplyDecoder account = driver.queryAccount(accountId);
+        long amount = account.withdrawable();
+        account.positions().forEach(_ -> {});
+        for (AccountReplyDecoder.MarginsDecoder margin : account.margins()) {
+            amount += margin.withdrawable();
+        }
+        return amount;
+    }
+
     /** Gives a colluder a tier with random rates, if the engine accepts them. */
     void changeFeeTier() {
         int feeTier = draws.drawInt(1, 3);
@@ -164,14 +215,19 @@ final class Collusion implements AutoCloseable {
         reportPrices();
     }
 
-    /** Makes the fund and the fee account withdraw in {@link #withdrawAll}, and audits every later haircut. */
+    /** Calls {@link #enableExchangeWithdrawals}, and audits every later haircut. */
     void enableAudits() {
+        enableExchangeWithdrawals();
+        colluderIds.forEach(haircutAuditor::addAccount);
+    }
+
+    /** Makes the fund and the fee account withdraw in {@link #withdrawAll}. */
+    void enableExchangeWithdrawals() {
         driver.administerExchange(
                 Commands.encodeIssueKey(FUND_KEY_ID, Limits.INSURANCE_ACCOUNT_ID, ExchangeDriver.TRADER_SCOPES),
                 Commands.encodeIssueKey(FUND_KEY_ID + 1, Limits.FEE_ACCOUNT_ID, ExchangeDriver.TRADER_SCOPES));
         driver.logInKey(FUND_KEY_ID, false);
         driver.logInKey(FUND_KEY_ID + 1, false);
-        colluderIds.forEach(haircutAuditor::addAccount);
     }
 
     /** Runs an administration command, a move of an index, or the first trade of a new account. */
@@ -233,9 +289,7 @@ final class Collusion implements AutoCloseable {
     /** Checks that the part of the fund that cannot be withdrawn covers every negative equity, once no work is pending. */
     void checkDeficits() {
         finishRiskScan();
-        assertThat(streamAccountIds()
-                        .mapToLong(id -> Math.max(0, -driver.queryAccount(id).equity()))
-                        .sum())
+        assertThat(streamAccountIds().mapToLong(this::sumDeficits).sum())
                 .as("deficit total")
                 .isLessThanOrEqualTo(getFundCash()
                         - driver.queryAccount(Limits.INSURANCE_ACCOUNT_ID).withdrawable()
@@ -246,17 +300,17 @@ final class Collusion implements AutoCloseable {
     long computeProfit() {
         return colluderIds.stream()
                 .map(driver::queryAccount)
-                .mapToLong(
-                        account -> Math.max(0, account.equity()) + account.withdrawnTotal() - account.depositedTotal())
+                .mapToLong(account -> account.equity()
+                        + sumDeficits(account.accountId())
+                        + account.withdrawnTotal()
+                        - account.depositedTotal())
                 .sum();
     }
 
     /** Checks that the vault covers what all accounts could withdraw now, the depositor's whole cash included. */
     void checkClaims() {
         ExchangeReplyDecoder exchange = driver.queryExchange();
-        assertThat(streamAccountIds()
-                        .mapToLong(id -> driver.queryAccount(id).withdrawable())
-                        .sum())
+        assertThat(streamAccountIds().mapToLong(this::sumWithdrawable).sum())
                 .as("withdrawable total")
                 .isLessThanOrEqualTo(exchange.depositedTotal() - exchange.withdrawnTotal());
         assertThat(driver.queryAccount(DEPOSITOR_ID).withdrawable()).isEqualTo(DEPOSIT);

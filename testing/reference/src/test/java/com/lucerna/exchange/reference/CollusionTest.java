@@ -97,6 +97,52 @@ final class CollusionTest {
                 .isGreaterThan(SEED_COUNT);
     }
 
+    @Test
+    void colludersGainNothingFromIsolatedMargin() {
+        assertThat(streamSeeds()
+                        .filter(seed -> seed % 2 == 1)
+                        .filter(seed -> findsProfit(
+                                seed,
+                                RulesVersion.CURRENT,
+                                /* actsDuringGrace= */ seed % 4 == 1,
+                                (collusion, _) -> {
+                                    collusion.changeMargin();
+                                    collusion.takeAction(/* movesIndex= */ false);
+                                })))
+                .isEmpty();
+    }
+
+    @Test
+    void isolatedPositionsLeaveEveryClaimCovered() {
+        assertThat(streamSeeds()
+                        .filter(seed -> seed % 2 == 0)
+                        .map(CollusionTest::isolateThroughGaps)
+                        .sum())
+                .as("isolated positions after actions")
+                .isGreaterThan(10 * SEED_COUNT);
+    }
+
+    private static long isolateThroughGaps(long seed) {
+        long positionCount = 0;
+        try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ seed % 4 == 0)) {
+            collusion.enableExchangeWithdrawals();
+            for (int index = 0; index < ACTION_COUNT; index++) {
+                collusion.changeMargin();
+                collusion.takeAction(/* movesIndex= */ true);
+                collusion.checkClaims();
+                positionCount += collusion.countIsolatedPositions();
+                if (index % 4 == 0) {
+                    collusion.withdrawAll();
+                    collusion.checkDeficits();
+                }
+            }
+            collusion.settleAndWithdraw();
+            return positionCount;
+        } catch (AssertionError failure) {
+            throw new AssertionError("seed=" + seed, failure);
+        }
+    }
+
     private static long transferThroughGaps(long seed) {
         long transferCount = 0;
         try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ seed % 2 == 0)) {

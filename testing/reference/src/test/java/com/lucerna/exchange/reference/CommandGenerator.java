@@ -1,6 +1,7 @@
 package com.lucerna.exchange.reference;
 
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -275,6 +276,20 @@ final class CommandGenerator {
         long priceTicks = draws.pickOne(
                 0L, lastEvent.priceTicks(), drawPrice(market, lastEvent.side()), drawPrice(market, lastEvent.side()));
         return Commands.encodeAmend(orderId, clientOrderId, quantityLots, priceTicks);
+    }
+
+    EncodedMessage drawMarginCommand() {
+        int marketId = drawMarketId(0.01);
+        return switch (draws.drawInt(0, 9)) {
+            case 0, 1, 2, 3 ->
+                Commands.encodeMarginMode(marketId, draws.drawChance(0.85) ? MarginMode.ISOLATED : MarginMode.CROSS);
+            case 4, 5, 6 ->
+                Commands.encodeLeverage(
+                        marketId, draws.distortInt(draws.pickOne(0, 1, 2, 3, 4, 10, 25, 50, 250, 1_000)));
+            default ->
+                Commands.encodeAdjustMargin(
+                        marketId, draws.distortValue(drawCashAmount() / draws.pickOne(-1_000, -30, -5, 10, 100)));
+        };
     }
 
     /** Returns a mass quote, a command of its protection, or one that selects a cancel scope. */

@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
@@ -42,7 +43,8 @@ final class DifferentialTest {
                         seed,
                         seed + RandomHistory.EXTENDED_SEED_OFFSET,
                         seed + RandomHistory.MAKER_SEED_OFFSET,
-                        seed + RandomHistory.OWNER_SEED_OFFSET))
+                        seed + RandomHistory.OWNER_SEED_OFFSET,
+                        seed + RandomHistory.MARGIN_SEED_OFFSET))
                 .filter(seed -> seed < RandomHistory.OWNER_SEED_OFFSET || rulesVersion >= RulesVersion.V5)
                 .filter(seed ->
                         seed < RandomHistory.MAKER_SEED_OFFSET || rulesVersion >= RulesVersion.V5 || seed % 20 == 0)
@@ -67,7 +69,9 @@ final class DifferentialTest {
                         LongStream.concat(
                                 LongStream.rangeClosed(1, 5).map(seed -> seed + RandomHistory.MAKER_SEED_OFFSET),
                                 LongStream.rangeClosed(1, rulesVersion < RulesVersion.V5 ? 0 : 8)
-                                        .map(seed -> seed + RandomHistory.OWNER_SEED_OFFSET)))
+                                        .flatMap(seed -> LongStream.of(
+                                                seed + RandomHistory.OWNER_SEED_OFFSET,
+                                                seed + RandomHistory.MARGIN_SEED_OFFSET))))
                 .parallel()
                 .forEach(seed -> {
                     var reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
@@ -80,6 +84,7 @@ final class DifferentialTest {
                         OrderReason.values(),
                         FillKind.values(),
                         BalanceReason.values(),
+                        MarginReason.values(),
                         SessionEndReason.values(),
                         IgnoreReason.values())
                 .flatMap(Arrays::stream)
@@ -94,6 +99,12 @@ final class DifferentialTest {
                         ? List.of(
                                 ResultCode.POSITION_LIMIT_EXCEEDED,
                                 ResultCode.QUOTES_FROZEN,
+                                ResultCode.POSITION_OPEN,
+                                ResultCode.ORDERS_OPEN,
+                                ResultCode.MARGIN_MODE,
+                                MarginReason.SETTING,
+                                MarginReason.AUTOMATIC,
+                                MarginReason.REQUESTED,
                                 ResultCode.TRADING_BLOCKED,
                                 ResultCode.REDUCE_ONLY_REQUIRED,
                                 ResultCode.ORDER_NOTIONAL_LIMIT,

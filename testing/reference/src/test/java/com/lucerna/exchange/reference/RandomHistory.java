@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
@@ -52,6 +53,9 @@ final class RandomHistory {
     static final long EXTENDED_SEED_OFFSET = 1_000_000_000;
     /** Seeds from this value on also draw the commands of owners and fee tiers, and need rules version 5. */
     static final long OWNER_SEED_OFFSET = 9_000_000_000L;
+
+    /** Seeds from this value on also draw leverages and isolated margin. */
+    static final long MARGIN_SEED_OFFSET = 20_000_000_000L;
 
     /** Seeds from this value on also draw the commands of market makers. */
     static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
@@ -95,6 +99,7 @@ final class RandomHistory {
     private final int ownerCount;
     private final OwnerCommandGenerator ownerGenerator;
     private final boolean hasMakers;
+    private final boolean hasMargins;
     private List<EncodedMessage> clockInputs = List.of();
     private int rulesVersion;
     private long position;
@@ -116,6 +121,7 @@ final class RandomHistory {
         this.ownerGenerator = new OwnerCommandGenerator(draws, generator, executor);
         this.coverage = coverage;
         this.hasMakers = seed >= MAKER_SEED_OFFSET;
+        this.hasMargins = seed >= MARGIN_SEED_OFFSET;
         this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
         this.bulkProbability = draws.pickOne(0.0, 0.0, 0.0, 0.015);
     }
@@ -145,6 +151,9 @@ final class RandomHistory {
             if (hasMakers) {
                 traders.forEach(
                         trader -> executor.answerQuery(trader.accountId, Queries.encodeOrders(0, 20, new byte[0])));
+            }
+            if (hasMargins) {
+                executor.answerQuery(draws.pickElement(traders).accountId, Queries.ACCOUNT);
             }
             if (draws.drawChance(versionChangeProbability)) {
                 int drawnVersion = draws.pickElement(rulesVersions);
@@ -260,6 +269,7 @@ final class RandomHistory {
             }
             case SessionEndedOutputDecoder ended -> coverage.add(ended.reason());
             case FillEventDecoder event -> coverage.add(event.kind());
+            case MarginEventDecoder event -> coverage.add(event.reason());
             case BalanceEventDecoder event -> coverage.add(event.reason());
             default -> {}
         }
@@ -405,7 +415,10 @@ final class RandomHistory {
     }
 
     private EncodedMessage drawTradingCommand(Client client) {
-        if (hasMakers && draws.drawChance(0.35)) {
+        if (hasMargins && draws.drawChance(position < 60 ? 0.4 : 0.08)) {
+            return generator.drawMarginCommand();
+        }
+        if (hasMakers && draws.drawChance(hasMargins ? 0.1 : 0.35)) {
             executor.answerQuery(client.accountId, QuoteMessages.encodeGroupQuery(draws.pickOne(0, 0, 15, 16)));
             return generator.drawMakerCommand();
         }

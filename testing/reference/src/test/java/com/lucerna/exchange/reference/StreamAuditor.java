@@ -11,6 +11,8 @@ import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
@@ -40,7 +42,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 final class StreamAuditor implements BatchExecutor {
     private record ListedOrder(Side side, long priceTicks, long lots) {}
 
-    private record Holding(long lots, long cost) {}
+    private record Holding(long lots, long cost, boolean isIsolated) {}
 
     private final BatchExecutor executor;
     private final Map<List<Integer>, Long> sequences = new HashMap<>();
@@ -49,6 +51,7 @@ final class StreamAuditor implements BatchExecutor {
     private final Map<Integer, MarketMode> modes = new HashMap<>();
     private final Map<Integer, Long> cashBalances = new HashMap<>();
     private final Map<Integer, Map<Integer, Holding>> holdings = new HashMap<>();
+    private final Map<Integer, Long> isolatedCashBalances = new HashMap<>();
     private Side lastTakerSide = Side.BUY;
 
     StreamAuditor(BatchExecutor executor) {
@@ -102,7 +105,13 @@ final class StreamAuditor implements BatchExecutor {
                 marksTicks.put(key, event.markPriceTicks());
                 modes.put(key, event.mode());
             }
+            case MarginEventDecoder event -> {
+                assertThat(event.cash()).isEqualTo(cashBalances.getOrDefault(key, 0L));
+                assertThat(isolatedCashBalances.merge(key, event.amount(), Long::sum))
+                        .isEqualTo(event.isolatedCash());
+            }
             case BalanceEventDecoder event -> {
+                isolatedCashBalances.put(key, event.isolatedCash());
                 if (key > Limits.FEE_ACCOUNT_ID) {
                     assertThat(cashBalances.merge(key, event.amount(), Long::sum))
                             .isEqualTo(event.cash());
@@ -112,22 +121,37 @@ final class StreamAuditor implements BatchExecutor {
                 if (event.orderId() == 0
                         && event.side() == lastTakerSide
                         && modes.get(event.marketId()) != MarketMode.SETTLING) {
-                    checkBelowMaintenance(key);
+                    checkBelowMaintenance(key, event);
                 }
+                isolatedCashBalances.put(key, event.isolatedCash());
                 assertThat(cashBalances.merge(key, event.realizedPnl() - event.fee(), Long::sum))
                         .isEqualTo(event.cash());
                 holdings.computeIfAbsent(key, _ -> new TreeMap<>())
-                        .put(event.marketId(), new Holding(event.positionLots(), event.positionCost()));
+                        .put(
+                                event.marketId(),
+                                new Holding(
+                                        event.positionLots(),
+                                        event.positionCost(),
+                                        event.marginMode() == MarginMode.ISOLATED));
             }
             default -> {}
         }
     }
 
     /** Integrates the tier rates over each notional. The engine's rounding can add under one unit for each tier. */
-    private void checkBelowMaintenance(int accountId) {
-        BigDecimal equity = BigDecimal.valueOf(cashBalances.get(accountId));
+    private void checkBelowMaintenance(int accountId, FillEventDecoder fill) {
+        boolean isIsolated = fill.marginMode() == MarginMode.ISOLATED;
+        BigDecimal equity = BigDecimal.valueOf(
+                isIsolated
+                        ? fill.positionCash() - fill.realizedPnl() + fill.fee()
+                        : cashBalances.get(accountId) - isolatedCashBalances.getOrDefault(accountId, 0L));
         BigDecimal marginUpperBound = BigDecimal.ZERO;
         for (Map.Entry<Integer, Holding> entry : holdings.get(accountId).entrySet()) {
+            if (isIsolated
+                    ? entry.getKey() != fill.marketId()
+                    : entry.getValue().isIsolated()) {
+                continue;
+            }
             MarketsReplyDecoder reply =
                     answerQuery(0, Queries.encodeMarkets(entry.getKey())).decodeAs(MarketsReplyDecoder.class);
             MarketsReplyDecoder.MarketsDecoder market = reply.markets().next();

@@ -38,6 +38,24 @@ public final class AccountCommand extends TraderCommand implements Subcommand {
         }
         getOutput().println();
         positions.print(getOutput());
+        if (!account.margins().isEmpty()) {
+            printMargins(account, markets);
+        }
         return 0;
+    }
+
+    private void printMargins(AccountState account, MarketDirectory markets) {
+        var table = new TextTable("MARKET", "MODE", "LEVERAGE", "ISOLATED_CASH", "ISOLATED_EQUITY", "WITHDRAWABLE");
+        for (AccountState.Margin margin : account.margins()) {
+            table.addRow(
+                    markets.getMarket(margin.marketId()).symbol(),
+                    margin.mode(),
+                    margin.leverage(),
+                    toCashAmount(margin.cash()),
+                    toCashAmount(margin.equity()),
+                    toCashAmount(margin.withdrawable()));
+        }
+        getOutput().println();
+        table.print(getOutput());
     }
 }

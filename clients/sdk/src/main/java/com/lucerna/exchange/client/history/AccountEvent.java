@@ -5,6 +5,9 @@ import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -72,6 +75,31 @@ public sealed interface AccountEvent {
     record BalanceChange(long sequence, long timeMs, int marketId, BalanceReason reason, long amount, long cash)
             implements AccountEvent {}
 
+    /** A new leverage or margin mode, or a move of {@code amount} to an isolated position, which then has {@code positionCash}. */
+    record MarginChange(
+            long sequence,
+            long timeMs,
+            int marketId,
+            MarginReason reason,
+            MarginMode mode,
+            int leverage,
+            long amount,
+            long positionCash)
+            implements AccountEvent {
+        static MarginChange decodeChange(DirectBuffer buffer, int offset) {
+            MarginEventDecoder event = Messages.wrapDecoder(new MarginEventDecoder(), buffer, offset);
+            return new MarginChange(
+                    event.sequence(),
+                    event.timeMs(),
+                    event.marketId(),
+                    event.reason(),
+                    event.marginMode(),
+                    event.leverage(),
+                    event.amount(),
+                    event.positionCash());
+        }
+    }
+
     /** An event that a later release added. */
     record Unknown(long sequence) implements AccountEvent {}
 
@@ -92,6 +120,7 @@ public sealed interface AccountEvent {
                         order.filledLots());
             }
             case FillEventDecoder.TEMPLATE_ID -> Fill.decodeFill(buffer, offset);
+            case MarginEventDecoder.TEMPLATE_ID -> MarginChange.decodeChange(buffer, offset);
             case BalanceEventDecoder.TEMPLATE_ID -> {
                 BalanceEventDecoder balance = Messages.wrapDecoder(new BalanceEventDecoder(), buffer, offset);
                 yield new BalanceChange(

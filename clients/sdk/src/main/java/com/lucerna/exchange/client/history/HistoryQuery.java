@@ -39,6 +39,10 @@ public final class HistoryQuery<T> {
 
     public static final HistoryQuery<LedgerEntry> LEDGER = createQuery(HistoryKind.LEDGER, LedgerEntry::decodeRow);
 
+    /** The margin that the account has added to its isolated positions or removed from them by command. */
+    public static final HistoryQuery<AccountEvent.MarginChange> MARGIN_ADJUSTMENTS =
+            createQuery(HistoryKind.MARGIN_ADJUSTMENTS, AccountEvent.MarginChange::decodeChange);
+
     /** The account's stream. Only {@link #withFirstId} narrows it. */
     public static final HistoryQuery<AccountEvent> EVENTS = createQuery(HistoryKind.EVENTS, AccountEvent::decodeEvent);
 

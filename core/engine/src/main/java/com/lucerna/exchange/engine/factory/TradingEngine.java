@@ -9,9 +9,11 @@ import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.BatchExecutor;
 import com.lucerna.exchange.engine.trading.query.QueryExecutor;
@@ -152,7 +154,8 @@ final class TradingEngine implements Engine {
 
     @Override
     public int findAccountId(int minAccountId) {
-        return state.accounts.ids.findIdFrom(minAccountId);
+        int accountId = state.accounts.ids.findIdFrom(minAccountId);
+        return MarginSettings.isIsolated(accountId) ? IdSet.NO_ID : accountId;
     }
 
     @Override

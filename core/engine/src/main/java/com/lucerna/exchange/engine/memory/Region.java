@@ -85,12 +85,16 @@ public final class Region implements AutoCloseable {
     /** Declares that the first {@code byteCount} bytes are in use. Only the owning thread may call it. */
     public void ensureUsed(long byteCount) {
         if (byteCount > usedBytes.getPlain()) {
-            if (byteCount > capacityBytes) {
-                throw new IllegalStateException(
-                        "region=" + name + " is full: byteCount=" + byteCount + " capacityBytes=" + capacityBytes);
-            }
+            checkCapacity(byteCount);
             usedBytes.setOpaque(byteCount);
             updatePageSize();
+        }
+    }
+
+    void checkCapacity(long byteCount) {
+        if (byteCount > capacityBytes) {
+            throw new IllegalStateException(
+                    "region=" + name + " is full: byteCount=" + byteCount + " capacityBytes=" + capacityBytes);
         }
     }
 

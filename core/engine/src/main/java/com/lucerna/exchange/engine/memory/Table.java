@@ -116,8 +116,14 @@ public final class Table {
 
     /** Returns the writable record at {@code index}, in a table that is addressed by id and never frees a record. */
     public long claimRecord(int index) {
+        records.ensureUsed((index + 1L) << recordShift);
+        return claimDistantRecord(index);
+    }
+
+    /** Like {@link #claimRecord}, for a second dense range of ids, whose distance must not make the first count as sparse. */
+    public long claimDistantRecord(int index) {
         if (index >= indexLimit) {
-            records.ensureUsed((index + 1L) << recordShift);
+            records.checkCapacity((index + 1L) << recordShift);
             indexLimit = index + 1;
         }
         prepareWrite(getRecord(index));

@@ -12,6 +12,8 @@ import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -57,7 +59,9 @@ public final class InvariantChecker {
             auditor.addRecord(Section.ACCOUNT, accounts.getAccount(accountId));
             checkAccount(accountId);
             checkMarginBounds(accountId);
+            checkMarginSettings(accountId);
         }
+        checkEqual("changedIsolatedId", 0, state.marginSettings.changedIds.findIdFrom(0), IdSet.NO_ID);
         checkEqual("positionRecordCount", 0, accounts.positions.getRecordCount(), positionRecordCount);
         checkEqual("nonzeroPositionCount", 0, accounts.getNonzeroPositionCount(), nonzeroPositionCount);
         checkEqual("openOrderCount", 0, state.markets.countOpenOrders(), openOrderCount);
@@ -160,6 +164,29 @@ public final class InvariantChecker {
                 openOrderCount - earlierOrderCount);
     }
 
+    /** Only one of a holder and its isolated account uses a market. */
+    private void checkMarginSettings(int accountId) {
+        MarginSettings settings = state.marginSettings;
+        if (MarginSettings.isIsolated(accountId)) {
+            return;
+        }
+        long isolatedCash = 0;
+        for (long setting = settings.findFirstSetting(accountId);
+                setting != NO_RECORD;
+                setting = settings.findNextSetting(setting)) {
+            int isolatedId = MarginSettingRecord.ISOLATED_ID.get(setting);
+            long unusedPosition = accounts.getPosition(
+                    MarginSettingRecord.IS_ISOLATED.get(setting) != 0 ? accountId : isolatedId,
+                    MarginSettingRecord.MARKET_ID.get(setting));
+            checkTrue(
+                    "hasOneTradingAccount",
+                    accountId,
+                    PositionRecord.LOTS.get(unusedPosition) == 0 && !PositionRecord.hasOpenOrders(unusedPosition));
+            isolatedCash += accounts.getCash(isolatedId);
+        }
+        checkEqual("isolatedCash", accountId, settings.getIsolatedCash(accountId), isolatedCash);
+    }
+
     /** Returns the number of untriggered orders. */
     private int checkOrders(long position, int side) {
         long sideBlock = PositionRecord.getSideBlock(position, side);
@@ -210,7 +237,11 @@ public final class InvariantChecker {
         checkEqual("idIndexEntry", orderId, state.knownOrders.orderById.findRecord(orderId), order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
             long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
-            checkEqual("clientIdIndexEntry", orderId, state.knownOrders.findByClientId(accountId, id), order);
+            checkEqual(
+                    "clientIdIndexEntry",
+                    orderId,
+                    state.knownOrders.findByClientId(state.knownOrders.getHolderId(order), id),
+                    order);
         }
     }
 
@@ -241,7 +272,10 @@ public final class InvariantChecker {
             maintenanceMargin =
                     Math.addExact(maintenanceMargin, market.computeMaintenanceMargin(lots, market.getMarkTicks()));
             initialMargin = Math.min(
-                    Math.addExact(initialMargin, market.computeMargin(exposureLots, market.getMarkTicks())),
+                    Math.addExact(
+                            initialMargin,
+                            state.marginSettings.computeInitialMargin(
+                                    position, market, exposureLots, market.getMarkTicks())),
                     EngineLimits.MAX_INITIAL_MARGIN);
             maxGrossNotional = Math.addExact(maxGrossNotional, market.getMaxNotional(lots));
             if (hasInitialMarginBound) {

@@ -56,7 +56,7 @@ final class OrderLinker {
 
     private void linkOrder(long order) {
         int accountId = OrderRecord.ACCOUNT_ID.get(order);
-        OrderLoader.checkOpenOrder(accounts.hasAccount(accountId), order);
+        OrderLoader.checkOpenOrder(accounts.hasRecord(accountId), order);
         OrderRecord.POSITION.set(order, claimPositionIndex(accountId, OrderRecord.MARKET_ID.get(order)));
         state.openOrders.linkOrder(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         if (OrderRecord.getStatus(order) != OrderRecord.STATUS_OPEN) {

@@ -8,7 +8,6 @@ import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.SharedTasks;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.snapshot.OrderPartitions.ChunkRuns;
-import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -102,7 +101,7 @@ final class OrderLoader implements AutoCloseable {
     void loadClosedOrder() {
         long order = orders.allocateRecord();
         decodeOrder(buffer, order);
-        boolean isValid = state.accounts.hasAccount(OrderRecord.ACCOUNT_ID.get(order))
+        boolean isValid = state.accounts.hasRecord(OrderRecord.ACCOUNT_ID.get(order))
                 && !OrderRecord.isOpen(order)
                 && OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID);
         buffer.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
@@ -176,7 +175,7 @@ final class OrderLoader implements AutoCloseable {
             long order = orders.getRecord(index);
             if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
                 prefetcher.touchLine(state.knownOrders.getClientIdSlot(
-                        OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order)));
+                        state.knownOrders.getHolderId(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order)));
             }
         }
         for (int index = firstIndex; index < endIndex; index++) {
@@ -187,7 +186,8 @@ final class OrderLoader implements AutoCloseable {
 
     private void decodeOrder(ChunkBuffer source, long order) {
         source.decodeRecord(order);
-        boolean isValid = AccountState.isValidId(OrderRecord.ACCOUNT_ID.get(order))
+        boolean isValid = OrderRecord.ACCOUNT_ID.get(order) >= 0
+                && OrderRecord.ACCOUNT_ID.get(order) <= EngineLimits.MAX_ISOLATED_ID
                 && state.markets.findMarket(OrderRecord.MARKET_ID.get(order)) != null
                 && OrderRecord.PRICE_TICKS.get(order) >= 0
                 && OrderRecord.PRIORITY.get(order) >= 0;

@@ -3,13 +3,29 @@ package com.lucerna.exchange.engine.snapshot;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.FeeTierRecord;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.RiskControlRecord;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 
-/** Loads the next record of the sections of fee tiers, members and risk controls. */
+/** Loads the next record of the sections of margin settings, fee tiers, members and risk controls. */
 final class OwnerLoader {
     private OwnerLoader() {}
+
+    static void loadMarginSetting(ExchangeState state, ChunkBuffer buffer) {
+        long source = buffer.decodeRecord();
+        int accountId = MarginSettingRecord.ACCOUNT_ID.get(source);
+        int marketId = MarginSettingRecord.MARKET_ID.get(source);
+        int isolatedId = MarginSettingRecord.ISOLATED_ID.get(source);
+        buffer.checkField(
+                state.accounts.hasAccount(accountId) && !state.marginSettings.isFull(), "accountId", accountId);
+        buffer.checkField(state.markets.findMarket(marketId) != null, "marketId", marketId);
+        long setting = state.marginSettings.claimSetting(accountId, marketId);
+        buffer.checkField(isolatedId == MarginSettingRecord.ISOLATED_ID.get(setting), "isolatedId", isolatedId);
+        MarginSettingRecord.CODEC.copyFields(source, setting);
+        state.marginSettings.setReleaseDeferred(setting, MarginSettingRecord.IS_RELEASE_DEFERRED.get(source) != 0);
+        state.marginSettings.addIsolatedCash(isolatedId, state.accounts.getCash(isolatedId));
+    }
 
     static void loadFeeTier(ExchangeState state, ChunkBuffer buffer) {
         long source = buffer.decodeRecord();

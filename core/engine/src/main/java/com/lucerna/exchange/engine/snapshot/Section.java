@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.FeeTierRecord;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
@@ -26,6 +27,7 @@ enum Section {
     EXCHANGE(1, GlobalRecord.LAYOUT, GlobalRecord.CODEC),
     MARKET(2, MarketRecord.LAYOUT, MarketRecord.CODEC),
     ACCOUNT(3, AccountRecord.LAYOUT, AccountRecord.CODEC),
+    MARGIN_SETTING(23, MarginSettingRecord.LAYOUT, MarginSettingRecord.CODEC),
     POSITION(4, PositionRecord.LAYOUT, PositionRecord.CODEC),
     KEY(5, KeyRecord.LAYOUT, KeyRecord.CODEC),
     SESSION(6, SessionRecord.LAYOUT, SessionRecord.CODEC),

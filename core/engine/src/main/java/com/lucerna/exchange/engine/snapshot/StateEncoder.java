@@ -13,6 +13,7 @@ import com.lucerna.exchange.engine.state.FeeTierRecord;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
@@ -40,6 +41,7 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable markets;
     private final FrozenTable accounts;
     private final FrozenTable accountExtensions;
+    private final FrozenTable marginSettings;
     private final FrozenTable positions;
     private final FrozenTable keys;
     private final FrozenTable feeTiers;
@@ -77,6 +79,7 @@ public final class StateEncoder implements FrozenState {
         markets = state.markets.table.freezeTable(viewPosition);
         accounts = state.accounts.table.freezeTable(viewPosition);
         accountExtensions = state.accounts.extensions.freezeTable(viewPosition);
+        marginSettings = state.marginSettings.table.freezeTable(viewPosition);
         positions = state.accounts.positions.freezeTable(viewPosition);
         keys = state.sessions.keys.freezeTable(viewPosition);
         feeTiers = state.feeTiers.table.freezeTable(viewPosition);
@@ -179,6 +182,8 @@ public final class StateEncoder implements FrozenState {
             case EXCHANGE -> new SortedRecordSource(global, scratch, 0, _ -> 0);
             case MARKET -> new SortedRecordSource(markets, scratch, ID_PREFIX_BYTES, MarketRecord.MARKET_ID::get);
             case ACCOUNT -> new IdRecordSource(accounts, accountIds, 1, AccountRecord.EXISTS);
+            case MARGIN_SETTING ->
+                new SortedRecordSource(marginSettings, scratch, ID_PREFIX_BYTES, MarginSettingRecord.ISOLATED_ID::get);
             case POSITION -> new PositionSource(positions, accountExtensions, scratch);
             case KEY -> new IdRecordSource(keys, keyIds, 0, KeyRecord.KEY_ID);
             case SESSION -> new SortedRecordSource(sessions, scratch, ID_PREFIX_BYTES, SessionRecord.SESSION_ID::get);

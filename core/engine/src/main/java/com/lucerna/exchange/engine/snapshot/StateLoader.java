@@ -7,7 +7,6 @@ import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.engine.memory.SharedTasks;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -92,6 +91,7 @@ public final class StateLoader implements AutoCloseable {
             case EXCHANGE -> buffer.decodeRecord(state.global);
             case MARKET -> loadMarket(buffer.decodeRecord());
             case ACCOUNT -> loadAccount(buffer.decodeRecord());
+            case MARGIN_SETTING -> OwnerLoader.loadMarginSetting(state, buffer);
             case POSITION -> loadPosition(buffer.decodeRecord());
             case KEY -> loadKey(buffer.decodeRecord());
             case SESSION -> loadSession(buffer.decodeRecord());
@@ -127,7 +127,9 @@ public final class StateLoader implements AutoCloseable {
     private void loadAccount(long source) {
         int accountId = AccountRecord.ACCOUNT_ID.get(source);
         buffer.checkField(
-                AccountState.isValidId(accountId) && accountId > state.accounts.getMaxAccountId(),
+                accountId > state.accounts.getMaxAccountId()
+                        && accountId <= EngineLimits.MAX_ISOLATED_ID
+                        && !state.accounts.hasRecord(accountId),
                 "accountId",
                 accountId);
         long account = state.accounts.claimAccount(accountId);
@@ -139,7 +141,7 @@ public final class StateLoader implements AutoCloseable {
 
     private void loadAccountExtension(long source) {
         int accountId = AccountExtensionRecord.ACCOUNT_ID.get(source);
-        buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
+        buffer.checkField(state.accounts.hasRecord(accountId), "accountId", accountId);
         AccountExtensionRecord.CODEC.copyFields(source, state.accounts.claimExtension(accountId));
     }
 
@@ -147,7 +149,7 @@ public final class StateLoader implements AutoCloseable {
         int accountId = PositionRecord.ACCOUNT_ID.get(source);
         int marketId = PositionRecord.MARKET_ID.get(source);
         Market market = state.markets.findMarket(marketId);
-        buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
+        buffer.checkField(state.accounts.hasRecord(accountId), "accountId", accountId);
         boolean holdsOnlyTimer = marketId == 0 && PositionRecord.LOTS.get(source) == 0;
         buffer.checkField(market != null || holdsOnlyTimer, "marketId", marketId);
         if (marketId == 0) {

@@ -19,6 +19,12 @@ public final class AccountExtensionRecord {
     /** The unpaid deficit that has been charged to markets. */
     public static final Field.Int64 INSURANCE_CLAIM = LAYOUT.addInt64("insuranceClaim");
 
+    /** Derived: the cash of the account's isolated accounts. */
+    static final Field.Int64 ISOLATED_CASH = LAYOUT.addInt64("isolatedCash");
+
+    /** Derived: the index of a {@link MarginSettingRecord}, if there is one. */
+    static final Field.Int32 FIRST_MARGIN_SETTING = LAYOUT.addInt32("firstMarginSetting");
+
     /** The state format has the gain offset among the positions. */
     public static final RecordCodec CODEC = new RecordCodec(List.of(ACCOUNT_ID, INSURANCE_CLAIM));
 

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -23,6 +24,9 @@ public final class AccountState {
     public final Table table;
     public final Table extensions;
     public final Table positions;
+    public final MarginSettings marginSettings;
+
+    /** Includes the isolated accounts. */
     public final IdSet ids;
     /** For each scan level, the accounts of that level or a lower one. */
     private final IdSet[] idsUpToLevel = new IdSet[ScanLevels.IDLE];
@@ -31,25 +35,32 @@ public final class AccountState {
     private final PositionDirectories directories;
     private final long accountsAddress;
     private final long positionsAddress;
+    private final long firstIsolatedAccount;
+
+    /** This count and the next id leave out the isolated accounts. */
     private int accountCount;
+
+    private int maxAccountId = -1;
 
     private int nonzeroPositionCount;
     /** The pages of the table that hold an account. */
     private long pageCount;
 
     AccountState(Store store, BooleanSupplier startsIdle) {
-        table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ID + 1);
-        extensions = new Table(store, AccountExtensionRecord.LAYOUT, EngineLimits.MAX_ID + 1);
+        table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ISOLATED_ID + 1);
+        extensions = new Table(store, AccountExtensionRecord.LAYOUT, EngineLimits.MAX_ISOLATED_ID + 1);
         positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
-        ids = new IdSet(store, "account ids", EngineLimits.MAX_ID);
-        Arrays.setAll(idsUpToLevel, _ -> new IdSet(store, "scanned account ids", EngineLimits.MAX_ID));
+        ids = new IdSet(store, "account ids", EngineLimits.MAX_ISOLATED_ID);
+        Arrays.setAll(idsUpToLevel, _ -> new IdSet(store, "scanned account ids", EngineLimits.MAX_ISOLATED_ID));
         this.startsIdle = startsIdle;
         directories = new PositionDirectories(store);
         accountsAddress = table.getAddress();
         positionsAddress = positions.getAddress();
+        firstIsolatedAccount = getAccount(EngineLimits.MAX_ID + 1);
+        marginSettings = new MarginSettings(store, this);
     }
 
-    /** Returns whether the table has a record for the id. */
+    /** Returns whether an input can name the id. */
     public static boolean isValidId(int accountId) {
         return accountId >= 0 && accountId <= EngineLimits.MAX_ID;
     }
@@ -72,27 +83,40 @@ public final class AccountState {
         return PositionRecord.TYPE.getIndex(positionsAddress, position);
     }
 
+    /** Like {@link #hasAccount}, but also true for an isolated account. */
+    public boolean hasRecord(int accountId) {
+        return accountId >= 0 && accountId <= EngineLimits.MAX_ISOLATED_ID && ids.containsId(accountId);
+    }
+
     public boolean hasAccount(int accountId) {
         return isValidId(accountId) && ids.containsId(accountId);
     }
 
     /** Returns the writable record of a valid id, and creates the account if it does not exist. */
     public long claimAccount(int accountId) {
-        if (hasAccount(accountId)) {
-            return table.claimRecord(accountId + 1);
+        if (hasRecord(accountId)) {
+            table.prepareWrite(getAccount(accountId));
+            return getAccount(accountId);
         }
-        // This precedes the growth, which another thread would otherwise take for dense.
-        table.setClaimedCount(++accountCount);
-        int firstPageId = accountId - accountId % RECORDS_PER_PAGE;
-        int neighbourId = ids.findIdFrom(firstPageId);
-        pageCount += neighbourId == IdSet.NO_ID || neighbourId >= firstPageId + RECORDS_PER_PAGE ? 1 : 0;
+        long account = MarginSettings.isIsolated(accountId)
+                ? table.claimDistantRecord(accountId + 1)
+                : addAccountRecord(accountId);
         ids.addId(accountId);
-        long account = table.claimRecord(accountId + 1);
         AccountRecord.EXISTS.set(account, 1);
         AccountRecord.ACCOUNT_ID.set(account, accountId);
         AccountRecord.SCAN_LEVEL.set(account, ScanLevels.IDLE);
         setScanLevel(account, startsIdle.getAsBoolean() ? ScanLevels.IDLE : ScanLevels.AT_RISK);
         return account;
+    }
+
+    private long addAccountRecord(int accountId) {
+        // This precedes the growth, which another thread would otherwise take for dense.
+        table.setClaimedCount(++accountCount);
+        int firstPageId = accountId - accountId % RECORDS_PER_PAGE;
+        int neighbourId = ids.findIdFrom(firstPageId);
+        pageCount += neighbourId == IdSet.NO_ID || neighbourId >= firstPageId + RECORDS_PER_PAGE ? 1 : 0;
+        maxAccountId = Math.max(maxAccountId, accountId);
+        return table.claimRecord(accountId + 1);
     }
 
     /** Returns the extension to read, which is the all-zero record if the account has none. */
@@ -120,7 +144,7 @@ public final class AccountState {
     }
 
     public int getMaxAccountId() {
-        return table.getIndexLimit() - 2;
+        return maxAccountId;
     }
 
     /** Must accompany the acceptance of each order. */
@@ -154,6 +178,11 @@ public final class AccountState {
         return AccountRecord.CASH.get(getAccount(accountId));
     }
 
+    /** Returns the cash of a holder with that of its isolated accounts, which is what its events and replies report. */
+    public long getTotalCash(int holderId) {
+        return getCash(holderId) + marginSettings.getIsolatedCash(holderId);
+    }
+
     public void addCash(long account, long amount) {
         addCashKeepingScanLevel(account, amount);
         if (amount < 0 && AccountRecord.POSITION_COUNT.get(account) > 0) {
@@ -165,6 +194,9 @@ public final class AccountState {
     public void addCashKeepingScanLevel(long account, long amount) {
         table.prepareWrite(account);
         AccountRecord.CASH.add(account, amount);
+        if (account >= firstIsolatedAccount) {
+            marginSettings.addIsolatedCash(AccountRecord.ACCOUNT_ID.get(account), amount);
+        }
     }
 
     /** Returns the position to read, which is the all-zero record if the account has no record in the market. */
@@ -192,9 +224,9 @@ public final class AccountState {
         positions.freeRecord(position);
     }
 
-    /** Returns an array that is large enough for {@link #listPositions}. */
+    /** Returns an array that is large enough for {@link #listPositions} and {@link #listHeldPositions}. */
     public static int[] createPositionList() {
-        return new int[EngineLimits.MAX_MARKET_ID + 1];
+        return new int[2 * EngineLimits.MAX_MARKET_ID + 1];
     }
 
     /**
@@ -213,6 +245,19 @@ public final class AccountState {
         }
         for (int i = 0; i < count; i++) {
             Prefetcher.touchRecord(getPositionAt(positionIndexes[i]));
+        }
+        return count;
+    }
+
+    /** Like {@link #listPositions}, followed by the records of the holder's isolated accounts. */
+    public int listHeldPositions(int holderId, int[] positionIndexes) {
+        int count = listPositions(getAccount(holderId), positionIndexes);
+        for (long setting = marginSettings.findFirstSetting(holderId);
+                setting != NO_RECORD;
+                setting = marginSettings.findNextSetting(setting)) {
+            positionIndexes[count] = PositionDirectories.findPositionIndex(
+                    marginSettings.getIsolatedAccount(setting), MarginSettingRecord.MARKET_ID.get(setting));
+            count += positionIndexes[count] == NO_INDEX ? 0 : 1;
         }
         return count;
     }
@@ -282,6 +327,8 @@ public final class AccountState {
 
     long getLiveBytes() {
         return (long) accountCount * AccountRecord.LAYOUT.getRecordBytes()
+                + (long) marginSettings.table.getRecordCount() * AccountRecord.LAYOUT.getRecordBytes()
+                + marginSettings.getLiveBytes()
                 + extensions.getLiveBytes()
                 + positions.getLiveBytes()
                 + (long) positions.getRecordCount() * Integer.BYTES;

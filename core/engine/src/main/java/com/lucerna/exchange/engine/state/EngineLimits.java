@@ -9,6 +9,15 @@ public final class EngineLimits {
     /** The highest account id and key id. */
     public static final int MAX_ID = Limits.MAX_ACCOUNT_ID;
 
+    /** The pairs of account and market that have ever had a chosen leverage or margin mode. */
+    static final int MAX_MARGIN_SETTINGS = 1 << 25;
+
+    /** The ids above {@link #MAX_ID} up to this one are those of {@link MarginSettings isolated accounts}. */
+    public static final int MAX_ISOLATED_ID = MAX_ID + MAX_MARGIN_SETTINGS;
+
+    /** It bounds the sum over an isolated position's orders. */
+    public static final int MAX_ISOLATED_ORDERS = 200;
+
     public static final int MAX_SESSIONS = (1 << 24) - 1;
 
     public static final long BALANCE_LIMIT = 1L << 59;

@@ -28,8 +28,9 @@ public final class ExchangeState {
 
     public final AccountState accounts =
             new AccountState(store, () -> getRules().skipsIdleAccounts());
+    public final MarginSettings marginSettings = accounts.marginSettings;
     public final KnownOrders knownOrders =
-            new KnownOrders(store, global, () -> getRules().limitsKnownOrders());
+            new KnownOrders(store, global, marginSettings, () -> getRules().limitsKnownOrders());
     public final IdempotencyTable idempotency = new IdempotencyTable(store, global);
     public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
     public final OpenOrders openOrders;
@@ -86,7 +87,7 @@ public final class ExchangeState {
     /** Returns the earliest rules version that can hold the state without a loss. */
     public int getMinRulesVersion() {
         // Every sub-account, created key and risk control comes from a key with one of these scopes.
-        if (sessions.hasOwnerScopes || feeTiers.table.getRecordCount() > 0) {
+        if (sessions.hasOwnerScopes || feeTiers.table.getRecordCount() > 0 || !marginSettings.isEmpty()) {
             return RulesVersion.V5;
         }
         IdLimits limits = IdLimits.BEFORE_V5;

@@ -48,6 +48,7 @@ public final class KnownOrders {
 
     private final HashIndex orderByClientId;
     private final long global;
+    final MarginSettings marginSettings;
     private final BooleanSupplier limitsKnownOrders;
     private final long hashSeed;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -61,7 +62,8 @@ public final class KnownOrders {
 
     private int rejectionCount;
 
-    KnownOrders(Store store, long global, BooleanSupplier limitsKnownOrders) {
+    KnownOrders(Store store, long global, MarginSettings marginSettings, BooleanSupplier limitsKnownOrders) {
+        this.marginSettings = marginSettings;
         this.global = global;
         this.limitsKnownOrders = limitsKnownOrders;
         table = new Table(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
@@ -130,8 +132,13 @@ public final class KnownOrders {
         retainClosedOrder(order);
     }
 
-    private static boolean hasClientId(long order, int accountId, long id) {
-        return OrderRecord.ACCOUNT_ID.get(order) == accountId
+    /** Returns the account whose client order ids and queries include the order. */
+    public int getHolderId(long order) {
+        return marginSettings.getHolderId(OrderRecord.ACCOUNT_ID.get(order));
+    }
+
+    private boolean hasClientId(long order, int accountId, long id) {
+        return getHolderId(order) == accountId
                 && ClientOrderIds.areEqual(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
     }
 
@@ -364,7 +371,7 @@ public final class KnownOrders {
     }
 
     private void addWebCount(long order, WebCount kind, int change) {
-        long offset = getCountOffset(OrderRecord.ACCOUNT_ID.get(order), kind);
+        long offset = getCountOffset(getHolderId(order), kind);
 
         long address = webOrderCounts.getAddress() + offset;
         UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);
@@ -376,7 +383,7 @@ public final class KnownOrders {
                 OrderRecord.isRejection(order)
                         ? HashIndex.mixKey(hashSeed, OrderExtensionRecord.TERMS_HASH.get(getExtension(order)))
                         : hashSeed,
-                OrderRecord.ACCOUNT_ID.get(order),
+                getHolderId(order),
                 OrderRecord.CLIENT_ORDER_ID.getAddress(order));
     }
 

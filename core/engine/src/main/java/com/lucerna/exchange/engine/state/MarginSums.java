@@ -15,12 +15,14 @@ public final class MarginSums {
     private static final int FLAG_COUNT = 2;
 
     private final AccountState accounts;
+    private final MarginSettings settings;
     private final Markets markets;
     private final MarkChanges changes;
 
     MarginSums(AccountState accounts, Markets markets) {
         this.accounts = accounts;
         this.markets = markets;
+        settings = accounts.marginSettings;
         changes = markets.markChanges;
     }
 
@@ -102,8 +104,9 @@ public final class MarginSums {
         int markTicks = getMaxMarkTicks(account, market);
         addInitialMargin(
                 account,
-                market.computeMargin(exposureLots, markTicks)
-                        - market.computeMargin(PositionRecord.RESERVED_LOTS.get(position), markTicks));
+                settings.computeInitialMargin(position, market, exposureLots, markTicks)
+                        - settings.computeInitialMargin(
+                                position, market, PositionRecord.RESERVED_LOTS.get(position), markTicks));
         PositionRecord.RESERVED_LOTS.set(position, exposureLots);
     }
 
@@ -165,7 +168,8 @@ public final class MarginSums {
                                 - market.computeMaintenanceMargin(lots, oldTicks));
                 addInitialMargin(
                         account,
-                        market.computeMargin(reservedLots, newTicks) - market.computeMargin(reservedLots, oldTicks));
+                        settings.computeInitialMargin(position, market, reservedLots, newTicks)
+                                - settings.computeInitialMargin(position, market, reservedLots, oldTicks));
             }
         }
         AccountRecord.SUMS_STAMP.add(account, (endNumber - firstNumber) << FLAG_COUNT);
@@ -184,7 +188,9 @@ public final class MarginSums {
             long exposureLots = PositionRecord.getExposureLots(position, Sides.BUY, 0);
             PositionRecord.RESERVED_LOTS.set(position, exposureLots);
             initialMargin = Math.min(
-                    initialMargin + market.computeMargin(exposureLots, getMaxMarkTicks(account, market)),
+                    initialMargin
+                            + settings.computeInitialMargin(
+                                    position, market, exposureLots, getMaxMarkTicks(account, market)),
                     EngineLimits.MAX_INITIAL_MARGIN);
         }
         AccountRecord.MAX_INITIAL_MARGIN.set(account, initialMargin);
@@ -196,8 +202,13 @@ public final class MarginSums {
         long oldMargin = AccountRecord.MAX_INITIAL_MARGIN.get(account);
         if (Math.max(oldMargin, AccountRecord.MAX_INITIAL_MARGIN.add(account, amount))
                 >= EngineLimits.MAX_INITIAL_MARGIN) {
-            AccountRecord.SUMS_STAMP.set(account, AccountRecord.SUMS_STAMP.get(account) & ~HAS_INITIAL_MARGIN);
+            discardInitialMargin(account);
         }
+    }
+
+    /** Must follow a change of the account's leverage in any market. */
+    public static void discardInitialMargin(long account) {
+        AccountRecord.SUMS_STAMP.set(account, AccountRecord.SUMS_STAMP.get(account) & ~HAS_INITIAL_MARGIN);
     }
 
     private static void addPositionTerms(long account, long position, Market market, int factor) {

@@ -234,7 +234,11 @@ public final class Market {
 
     /** Returns the initial margin of {@code lots >= 0} at a mark. It never falls as either argument rises. */
     public long computeMargin(long lots, int markTicks) {
-        long notional = getNotional(lots, markTicks);
+        return computeNotionalMargin(getNotional(lots, markTicks));
+    }
+
+    /** Returns the initial margin that the tiers require for {@code notional >= 0}. */
+    public long computeNotionalMargin(long notional) {
         if (notional < secondTierMinNotional) {
             return Arithmetic.scalePpmUp(notional, firstTierPpm);
         }

@@ -29,7 +29,7 @@ public final class OpenOrders {
     private final Markets markets;
     private final MarginSums marginSums;
     private final SortedIndex orderByExpiry;
-    /** The key is (account id, 2 * market id + side), and the value the position. */
+    /** The key is (id of the holder, 2 * market id + side), and the value the position. */
     private final SortedIndex voidedSides;
     /** The same entries under the key (market id, 2 * account id + side). */
     private final SortedIndex voidedSidesByMarket;
@@ -259,7 +259,7 @@ public final class OpenOrders {
     /** Returns the first such account from {@code minAccountId} on, or -1. */
     public int findAccountWithCancelledOrders(int minAccountId) {
         int positionIndex = voidedSides.findHigherValue(minAccountId, -1);
-        int voidedId = positionIndex == 0 ? -1 : PositionRecord.ACCOUNT_ID.get(accounts.getPositionAt(positionIndex));
+        int voidedId = positionIndex == 0 ? -1 : getHolderId(accounts.getPositionAt(positionIndex));
         int invalidatedId = ownedOrders.findAccountWithInvalidatedOrders(minAccountId);
         return Integer.compareUnsigned(voidedId, invalidatedId) < 0 ? voidedId : invalidatedId;
     }
@@ -571,10 +571,7 @@ public final class OpenOrders {
                 PositionRecord.MARKET_ID.get(position),
                 getAccountSideKey(position, side),
                 accounts.positions.getIndex(position));
-        voidedSides.addEntry(
-                PositionRecord.ACCOUNT_ID.get(position),
-                getSideKey(position, side),
-                accounts.positions.getIndex(position));
+        voidedSides.addEntry(getHolderId(position), getSideKey(position, side), accounts.positions.getIndex(position));
     }
 
     /** Returns one of the side's resting reduce-only orders that are not voided, or no record. */
@@ -614,7 +611,7 @@ public final class OpenOrders {
 
     private void endMassCancelIfDone(long position, int side) {
         if (findFirstVoidedOrder(PositionRecord.getSideBlock(position, side)) == NO_RECORD) {
-            voidedSides.removeEntry(PositionRecord.ACCOUNT_ID.get(position), getSideKey(position, side));
+            voidedSides.removeEntry(getHolderId(position), getSideKey(position, side));
             voidedSidesByMarket.removeEntry(PositionRecord.MARKET_ID.get(position), getAccountSideKey(position, side));
             accounts.positions.prepareWrite(position);
             PositionRecord.setVoided(position, side, 0, 0);
@@ -645,6 +642,10 @@ public final class OpenOrders {
 
     private long getSideBlock(long order) {
         return PositionRecord.getSideBlock(getPosition(order), OrderRecord.getSide(order));
+    }
+
+    private int getHolderId(long position) {
+        return accounts.marginSettings.getHolderId(PositionRecord.ACCOUNT_ID.get(position));
     }
 
     private static long getSideKey(long position, int side) {

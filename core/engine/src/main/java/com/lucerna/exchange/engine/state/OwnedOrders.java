@@ -32,7 +32,7 @@ public final class OwnedOrders {
     /** An entry (side key, owner) for each side on which an owner has invalidated an order. */
     private final SortedIndex invalidatedSides;
 
-    /** The same entries, with the account id in the upper half of the major part. */
+    /** The same entries, with the id of the holder in the upper half of the major part. */
     private final SortedIndex invalidatedSidesByAccount;
 
     OwnedOrders(Store store, KnownOrders knownOrders, Sessions sessions, QuoteGroups groups) {
@@ -150,7 +150,8 @@ public final class OwnedOrders {
 
     boolean hasInvalidatedOrders(long position, int side) {
         long key = packAccountSide(
-                PositionRecord.ACCOUNT_ID.get(position), 2L * PositionRecord.MARKET_ID.get(position) + side);
+                knownOrders.marginSettings.getHolderId(PositionRecord.ACCOUNT_ID.get(position)),
+                2L * PositionRecord.MARKET_ID.get(position) + side);
         long node = invalidatedSidesByAccount.findHigherNode(key, Long.MIN_VALUE);
         return node != NO_RECORD && SortedIndex.getMajor(node) == key;
     }
@@ -208,7 +209,7 @@ public final class OwnedOrders {
 
     private void refreshOwners(long order) {
         if (isInvalidated(order)) {
-            int accountId = OrderRecord.ACCOUNT_ID.get(order);
+            int accountId = knownOrders.getHolderId(order);
             refreshSide(getGroupOwner(knownOrders.getExtension(order)), accountId, getSideKey(order));
             refreshSide(-getSessionId(order), accountId, getSideKey(order));
         }

@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 
 /**
  * Owners with their sub-accounts, created keys and risk controls. An account that is no {@link MemberRecord member} has none of
- * these and no fee tier, so the order path reads one bit for it.
+ * these and no fee tier, so the order path reads one bit for it. An isolated account counts as its holder.
  */
 public final class Owners {
     /** One for each owner, account and key. */
@@ -44,12 +44,13 @@ public final class Owners {
     }
 
     public boolean isMember(int accountId) {
-        return hasMembers && memberIds.containsId(accountId);
+        return hasMembers && memberIds.containsId(accounts.marginSettings.getHolderId(accountId));
     }
 
     /** Returns the record to read, which is the all-zero record if the account is no member. */
     public long getMember(int accountId) {
-        return members.getRecord(AccountExtensionRecord.MEMBER.get(accounts.getExtension(accountId)));
+        return members.getRecord(AccountExtensionRecord.MEMBER.get(
+                accounts.getExtension(accounts.marginSettings.getHolderId(accountId))));
     }
 
     public long getOwner(long member) {

@@ -89,7 +89,7 @@ public final class PositionRecord {
         return computeSortKey(ACCOUNT_ID.get(position), MARKET_ID.get(position));
     }
 
-    /** Returns a key that orders positions by account id, and then by market id. For valid ids it is below 2^38. */
+    /** Returns a key that orders positions by account id, and then by market id. For valid ids it is below 2^39. */
     public static long computeSortKey(int accountId, int marketId) {
         return accountId * (EngineLimits.MAX_MARKET_ID + 1L) + marketId;
     }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.LegacyGatewayLoss;
 import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.RuleClocks;
+import com.lucerna.exchange.engine.trading.account.MarginCommands;
 import com.lucerna.exchange.engine.trading.market.Funding;
 import com.lucerna.exchange.engine.trading.market.MarketModes;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
@@ -93,6 +94,8 @@ public final class BatchExecutor {
                 triggers,
                 administration,
                 new OwnerCommands(state, context, keys),
+                new MarginCommands(state, context.margin, context.ledger, context.events, context.result),
+                context.isolatedMargin,
                 context.entryChecks.risk,
                 connections.listenKeys,
                 context.result);
@@ -141,6 +144,7 @@ public final class BatchExecutor {
         triggers.fireDueOrders();
         context.stepBudget.resetBudget();
         riskScan.runSlice();
+        context.isolatedMargin.releaseDueAccounts();
         state.knownOrders.forgetClosedOrders(length);
         state.idempotency.freeExpiredEntries(length);
         state.positionSweeper.sweepSlice(length);
@@ -163,7 +167,8 @@ public final class BatchExecutor {
         return riskScan.hasWork()
                 || state.timers.isDue(state.getSteadyMs())
                 || context.remover.hasDueRemovals()
-                || triggers.hasDueOrders();
+                || triggers.hasDueOrders()
+                || context.isolatedMargin.hasDueReleases();
     }
 
     public long getNextDeadlineMs() {

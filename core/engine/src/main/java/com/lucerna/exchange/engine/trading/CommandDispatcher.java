@@ -3,7 +3,9 @@ package com.lucerna.exchange.engine.trading;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.trading.account.IsolatedMargin;
 import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.account.MarginCommands;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.order.MassCancels;
 import com.lucerna.exchange.engine.trading.order.OrderCommands;
@@ -15,6 +17,7 @@ import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
@@ -36,6 +39,8 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarginModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
@@ -64,6 +69,8 @@ final class CommandDispatcher {
     private final Triggers triggers;
     private final Administration administration;
     private final OwnerCommands ownerCommands;
+    private final MarginCommands marginCommands;
+    private final IsolatedMargin isolatedMargin;
     private final RiskChecks risk;
     private final ListenKeys listenKeys;
     private final CommandResult result;
@@ -88,6 +95,8 @@ final class CommandDispatcher {
             Triggers triggers,
             Administration administration,
             OwnerCommands ownerCommands,
+            MarginCommands marginCommands,
+            IsolatedMargin isolatedMargin,
             RiskChecks risk,
             ListenKeys listenKeys,
             CommandResult result) {
@@ -100,6 +109,8 @@ final class CommandDispatcher {
         this.triggers = triggers;
         this.administration = administration;
         this.ownerCommands = ownerCommands;
+        this.marginCommands = marginCommands;
+        this.isolatedMargin = isolatedMargin;
         this.risk = risk;
         this.listenKeys = listenKeys;
         this.result = result;
@@ -149,7 +160,9 @@ final class CommandDispatcher {
             return ResultCode.NOT_PERMITTED;
         }
         risk.selectKey(SessionRecord.KEY_ID.get(session));
-        return handlers[templateId].executeCommand(session, accountId, message);
+        ResultCode code = handlers[templateId].executeCommand(session, accountId, message);
+        isolatedMargin.releaseChangedAccounts();
+        return code;
     }
 
     private ResultCode executeRareCommand(long session, int accountId, long message) {
@@ -180,6 +193,12 @@ final class CommandDispatcher {
             case ResetQuoteProtectionDecoder.TEMPLATE_ID ->
                 quotes.resetProtection(
                         accountId, input.wrapDecoder(protectionReset, message).groupId());
+            case SetLeverageDecoder.TEMPLATE_ID ->
+                marginCommands.setLeverage(accountId, input.wrapDecoder(new SetLeverageDecoder(), message));
+            case SetMarginModeDecoder.TEMPLATE_ID ->
+                marginCommands.setMarginMode(accountId, input.wrapDecoder(new SetMarginModeDecoder(), message));
+            case AdjustMarginDecoder.TEMPLATE_ID ->
+                marginCommands.adjustMargin(accountId, input.wrapDecoder(new AdjustMarginDecoder(), message));
             case WithdrawDecoder.TEMPLATE_ID ->
                 ledger.withdrawCash(
                         state.accounts.getAccount(accountId),

@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.account.IsolatedMargin;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.order.EntryChecks;
@@ -29,6 +30,7 @@ final class ExecutionContext {
     final GainHold hold;
     final StepBudget stepBudget;
     final Ledger ledger;
+    final IsolatedMargin isolatedMargin;
     final OrderRemover remover;
     final Matcher matcher;
     final EntryChecks entryChecks;
@@ -45,9 +47,10 @@ final class ExecutionContext {
         hold = new GainHold(state);
         stepBudget = new StepBudget(state);
         ledger = new Ledger(state, margin, hold, events, counters);
+        isolatedMargin = new IsolatedMargin(state, margin, hold, ledger);
         remover = new OrderRemover(state, events, result);
         matcher = new Matcher(state, margin, ledger, remover, events, result, stepBudget);
-        entryChecks = new EntryChecks(state, margin, result, stepBudget);
+        entryChecks = new EntryChecks(state, margin, result, stepBudget, isolatedMargin);
         orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result, counters);
         quotes = new QuoteCommands(state, margin, orders, matcher, remover, result, stepBudget, counters);
     }

@@ -18,7 +18,9 @@ enum CashClass {
     IMPORTED_FILL,
     FUNDING,
     COLLECTED,
-    OTHER;
+    OTHER,
+    /** It leaves the cash unchanged, so it is not part of the ledger. */
+    MARGIN_ADJUSTMENT;
 
     private static final int CLASS_BITS = 8;
 

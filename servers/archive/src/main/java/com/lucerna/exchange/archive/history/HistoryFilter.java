@@ -58,7 +58,7 @@ record HistoryFilter(
 
     private boolean isValid() {
         boolean isKindValid = switch (kind) {
-            case ORDERS, LEDGER, FUNDING_RATES -> true;
+            case ORDERS, LEDGER, MARGIN_ADJUSTMENTS, FUNDING_RATES -> true;
             case FILLS, TRADES, AUDITED_TRADES -> fromId == 0 || marketId != 0;
             case EVENTS -> !isDescending;
             case CANDLES ->

@@ -85,6 +85,7 @@ public final class HistoryReader {
             }
             case FILLS -> readFills();
             case LEDGER -> readLedger();
+            case MARGIN_ADJUSTMENTS -> scanCashChanges(List.of(CashClass.MARGIN_ADJUSTMENT), page::addRow);
             case EVENTS -> readEvents();
             case TRADES, AUDITED_TRADES -> readTrades();
             case FUNDING_RATES -> scanPublicRows(Table.FUNDING_RATES, page::addRow);

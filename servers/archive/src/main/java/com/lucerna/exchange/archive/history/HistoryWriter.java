@@ -17,6 +17,8 @@ import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FundingEventDecoder;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.LedgerRowEncoder;
+import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
@@ -190,6 +192,7 @@ final class HistoryWriter {
             case OrderEventDecoder.TEMPLATE_ID -> addOrderRows(key, wrapMessage(outputs, offset));
             case FillEventDecoder.TEMPLATE_ID -> addFillRows(key, wrapMessage(outputs, offset));
             case BalanceEventDecoder.TEMPLATE_ID -> addBalanceRow(key, wrapMessage(outputs, offset));
+            case MarginEventDecoder.TEMPLATE_ID -> addMarginRows(key, wrapMessage(outputs, offset));
             case TradeEventDecoder.TEMPLATE_ID -> addTradeRows(key, wrapMessage(outputs, offset));
             case FundingEventDecoder.TEMPLATE_ID ->
                 addMarketRow(Table.FUNDING_RATES, key, wrapMessage(outputs, offset));
@@ -258,6 +261,14 @@ final class HistoryWriter {
                 balance.amount(),
                 balance.cash(),
                 takeOrdinal());
+    }
+
+    private void addMarginRows(int accountId, DirectBuffer message) {
+        MarginEventDecoder event = Messages.wrapDecoder(new MarginEventDecoder(), message, 0);
+        if (event.reason() == MarginReason.REQUESTED) {
+            rows.addAll(CashClass.MARGIN_ADJUSTMENT.createRows(
+                    accountId, event.marketId(), timeMs, takeOrdinal(), message));
+        }
     }
 
     private void noteOwnEvent(int accountId, long amount, long cash) {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.MarginBrackets;
@@ -41,11 +42,11 @@ public final class BalanceEndpoints {
             AccountState state = view.state();
             ObjectNode reply = addAvailableAmounts(account.formatPermissions(), state)
                     .put("totalWalletBalance", Json.formatCash(state.cash()))
-                    .put("totalCrossWalletBalance", Json.formatCash(state.cash()))
+                    .put("totalCrossWalletBalance", Json.formatCash(state.computeCrossCash()))
                     .put("totalMarginBalance", Json.formatCash(state.equity()))
                     .put("totalUnrealizedProfit", Json.formatCash(state.equity() - state.cash()))
-                    .put("totalCrossUnPnl", Json.formatCash(state.equity() - state.cash()))
-                    .put("totalInitialMargin", Json.formatCash(state.initialMargin()))
+                    .put("totalCrossUnPnl", Json.formatCash(state.computeCrossEquity() - state.computeCrossCash()))
+                    .put("totalInitialMargin", Json.formatCash(computeUsedMargin(state)))
                     .put("totalMaintMargin", Json.formatCash(state.maintenanceMargin()))
                     .put("multiAssetsMargin", false);
             reply.putArray("assets").add(formatAsset(state));
@@ -79,29 +80,44 @@ public final class BalanceEndpoints {
     private ObjectNode formatAsset(AccountState state) {
         return addAvailableAmounts(Json.createObject().put("asset", quoteAsset), state)
                 .put("walletBalance", Json.formatCash(state.cash()))
-                .put("crossWalletBalance", Json.formatCash(state.cash()))
+                .put("crossWalletBalance", Json.formatCash(state.computeCrossCash()))
                 .put("marginBalance", Json.formatCash(state.equity()))
                 .put("unrealizedProfit", Json.formatCash(state.equity() - state.cash()))
-                .put("crossUnPnl", Json.formatCash(state.equity() - state.cash()))
-                .put("initialMargin", Json.formatCash(state.initialMargin()))
+                .put("crossUnPnl", Json.formatCash(state.computeCrossEquity() - state.computeCrossCash()))
+                .put("initialMargin", Json.formatCash(computeUsedMargin(state)))
                 .put("maintMargin", Json.formatCash(state.maintenanceMargin()))
                 .put("marginAvailable", true);
     }
 
+    /** An isolated position uses all its equity, so that the used and the available amount sum to the margin balance. */
+    private static long computeUsedMargin(AccountState state) {
+        return state.initialMargin()
+                + state.margins().stream()
+                        .mapToLong(margin -> Math.max(0, margin.equity()))
+                        .sum();
+    }
+
     private static ObjectNode addAvailableAmounts(ObjectNode object, AccountState state) {
-        return object.put("availableBalance", Json.formatCash(Math.max(0, state.equity() - state.initialMargin())))
+        return object.put(
+                        "availableBalance",
+                        Json.formatCash(Math.max(0, state.computeCrossEquity() - state.initialMargin())))
                 .put("maxWithdrawAmount", Json.formatCash(state.withdrawable()));
     }
 
     private JsonNode formatPositions(AccountView view, String symbol, boolean hasAllMarkets) {
         Map<Integer, AccountState.Position> positions = new HashMap<>();
         view.state().positions().forEach(position -> positions.put(position.marketId(), position));
+        Map<Integer, AccountState.Margin> margins = new HashMap<>();
+        view.state().margins().forEach(margin -> margins.put(margin.marketId(), margin));
+        long crossExcessMargin =
+                view.state().computeCrossEquity() - view.state().maintenanceMargin();
         return Json.writeArray(view.marketsById().values().stream()
                 .filter(market -> symbol.isEmpty() || market.getSymbol().equals(symbol))
                 .filter(market -> hasAllMarkets || positions.containsKey(market.getId()))
                 .sorted(Comparator.comparingInt(Market::getId))
                 .map(market -> formatPosition(
-                        view.state(),
+                        crossExcessMargin,
+                        margins.getOrDefault(market.getId(), AccountState.Margin.createDefault(market.getId())),
                         market,
                         positions.getOrDefault(market.getId(), createFlatPosition(market)),
                         hasAllMarkets)));
@@ -112,15 +128,22 @@ public final class BalanceEndpoints {
     }
 
     private ObjectNode formatPosition(
-            AccountState state, Market market, AccountState.Position position, boolean isVersion2) {
+            long crossExcessMargin,
+            AccountState.Margin margin,
+            Market market,
+            AccountState.Position position,
+            boolean isVersion2) {
         var brackets = new MarginBrackets(market);
         long notional = market.computeNotional(position.markPriceTicks(), position.lots());
-        long liquidationTicks = brackets.findLiquidationPrice(position, state.equity() - state.maintenanceMargin());
+        boolean isIsolated = margin.mode() == MarginMode.ISOLATED;
+        long maintenanceMargin = brackets.computeInitialMargin(Math.abs(notional)) / 2;
+        long liquidationTicks = brackets.findLiquidationPrice(
+                position, isIsolated ? margin.equity() - maintenanceMargin : crossExcessMargin);
         long exposure = market.computeNotional(
                 position.markPriceTicks(),
                 Math.max(position.lots() + position.openBuyLots(), position.openSellLots() - position.lots()));
-        long initialMargin = brackets.computeInitialMargin(exposure);
-        long positionMargin = brackets.computeInitialMargin(Math.abs(notional));
+        long initialMargin = brackets.computeInitialMargin(exposure, margin.leverage());
+        long positionMargin = brackets.computeInitialMargin(Math.abs(notional), margin.leverage());
         // The account and positionRisk calls spell the profit and the notional limit differently.
         ObjectNode reply = Json.createObject()
                 .put("symbol", market.getSymbol())
@@ -135,18 +158,18 @@ public final class BalanceEndpoints {
                 .put("initialMargin", Json.formatCash(initialMargin))
                 .put("positionInitialMargin", Json.formatCash(positionMargin))
                 .put("openOrderInitialMargin", Json.formatCash(initialMargin - positionMargin))
-                .put("maintMargin", Json.formatCash(positionMargin / 2))
-                .put("maxNotionalValue", brackets.formatMaxNotional())
-                .put("maxNotional", brackets.formatMaxNotional())
-                .put("isolated", false)
+                .put("maintMargin", Json.formatCash(maintenanceMargin))
+                .put("maxNotionalValue", brackets.formatMaxNotional(margin.leverage()))
+                .put("maxNotional", brackets.formatMaxNotional(margin.leverage()))
+                .put("isolated", isIsolated)
                 .put("isAutoAddMargin", "false")
-                .put("isolatedMargin", "0")
-                .put("isolatedWallet", "0")
-                .put("marginType", "cross")
+                .put("isolatedMargin", isIsolated ? Json.formatCash(margin.equity()) : "0")
+                .put("isolatedWallet", isIsolated ? Json.formatCash(margin.cash()) : "0")
+                .put("marginType", isIsolated ? "isolated" : "cross")
                 .put("marginAsset", quoteAsset);
         // CCXT derives the initial margin from the leverage if there is one. Binance's version 3 never has it.
-        return isVersion2 || brackets.isInFirstBracket(Math.abs(notional))
-                ? reply.put("leverage", Integer.toString(brackets.getMaxLeverage()))
+        return isVersion2 || brackets.appliesLeverage(Math.abs(notional), margin.leverage())
+                ? reply.put("leverage", Integer.toString(brackets.getLeverage(margin.leverage())))
                 : reply;
     }
 }

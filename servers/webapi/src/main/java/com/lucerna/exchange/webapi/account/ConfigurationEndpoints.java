@@ -2,21 +2,18 @@ package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.OwnerState;
-import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
-import com.lucerna.exchange.webapi.market.MarginBrackets;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The account settings that trading programs read and set when they start. Each has one possible value here: cross
- * margin in one asset, one position for each market, and the leverage of the market's brackets.
+ * The account settings that trading programs read and set when they start. Each mode has one possible value here: margin
+ * in one asset, and one position for each market.
  */
 public final class ConfigurationEndpoints {
     private static final int FEE_TIER_RULES_VERSION = 5;
@@ -42,27 +39,6 @@ public final class ConfigurationEndpoints {
                 .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "success"));
     }
 
-    /** Succeeds only for the leverage in force, which no call changes. */
-    public CompletableFuture<JsonNode> setLeverage(WebAccount account, Parameters parameters) {
-        long leverage = parameters.getLong("leverage");
-        return readMarket(account, parameters).thenApply(market -> {
-            int maxLeverage = new MarginBrackets(market).getMaxLeverage();
-            if (leverage != maxLeverage) {
-                throw new ApiException(
-                        ApiException.BAD_LEVERAGE,
-                        "leverage=" + leverage + " cannot be set: every account has leverage=" + maxLeverage
-                                + " in this market.");
-            }
-            return formatConfiguration(market);
-        });
-    }
-
-    public CompletableFuture<JsonNode> listSymbolConfigurations(WebAccount account, Parameters parameters) {
-        return account.limitLists(() -> selectMarkets(account, parameters)
-                .thenApplyAsync(
-                        markets -> Json.writeArray(markets.stream().map(ConfigurationEndpoints::formatConfiguration))));
-    }
-
     public CompletableFuture<JsonNode> getCommissionRate(WebAccount account, Parameters parameters) {
         return readMarket(account, parameters)
                 .thenCompose(market -> readRates(account, market.getParameters())
@@ -83,16 +59,6 @@ public final class ConfigurationEndpoints {
                         ? CompletableFuture.completedFuture(
                                 new OwnerState.FeeTier(0, market.makerFeePpm(), market.takerFeePpm()))
                         : account.session.readOwner().thenApply(owner -> owner.computeRates(market)));
-    }
-
-    private static ObjectNode formatConfiguration(Market market) {
-        var brackets = new MarginBrackets(market);
-        return Json.createObject()
-                .put("symbol", market.getSymbol())
-                .put("marginType", "CROSSED")
-                .put("isAutoAddMargin", false)
-                .put("leverage", brackets.getMaxLeverage())
-                .put("maxNotionalValue", brackets.formatMaxNotional());
     }
 
     private CompletableFuture<Market> readMarket(WebAccount account, Parameters parameters) {

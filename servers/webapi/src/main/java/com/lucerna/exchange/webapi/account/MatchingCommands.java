@@ -8,7 +8,7 @@ import com.lucerna.exchange.webapi.session.CallTimeouts;
 import com.lucerna.exchange.webapi.session.RulesTracker;
 import java.util.concurrent.CompletableFuture;
 
-/** Submits {@code CancelMatchingOrder} and {@code AmendMatchingOrder}, which older rules lack. */
+/** Submits commands that older rules lack, such as {@code CancelMatchingOrder} and {@code AmendMatchingOrder}. */
 public final class MatchingCommands {
     private static final int MIN_RULES_VERSION = 4;
 

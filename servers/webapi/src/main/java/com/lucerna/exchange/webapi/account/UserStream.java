@@ -5,6 +5,9 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -13,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.market.MarginBrackets;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import java.util.ArrayDeque;
@@ -128,6 +132,10 @@ public final class UserStream {
                 FillEventDecoder fill = Messages.wrapDecoder(new FillEventDecoder(), event, 0);
                 enqueueEvent(fill.marketId(), () -> handleFill(fill));
             }
+            case MarginEventDecoder.TEMPLATE_ID -> {
+                MarginEventDecoder margin = Messages.wrapDecoder(new MarginEventDecoder(), event, 0);
+                enqueueEvent(margin.marketId(), () -> handleMargin(margin));
+            }
             case BalanceEventDecoder.TEMPLATE_ID -> {
                 BalanceEventDecoder balance = Messages.wrapDecoder(new BalanceEventDecoder(), event, 0);
                 enqueueEvent(0, () -> handleBalance(balance));
@@ -183,22 +191,49 @@ public final class UserStream {
                     "TRADE",
                     fill);
         }
-        // The catalog's mark is at most a second old.
-        long unrealizedPnl =
-                market.computeNotional(market.state().markPriceTicks(), event.positionLots()) - event.positionCost();
         publishAccount(
                 "ORDER",
                 event.cash(),
+                event.isolatedCash(),
                 0,
                 fill.timeMs(),
-                Stream.of(Json.createObject()
-                        .put("s", market.getSymbol())
-                        .put("pa", market.formatQuantity(event.positionLots()))
-                        .put("ep", market.formatAveragePrice(event.positionCost(), event.positionLots()))
-                        .put("up", Json.formatCash(unrealizedPnl))
-                        .put("iw", "0")
-                        .put("mt", "cross")
-                        .put("ps", "BOTH")));
+                Stream.of(formatPosition(
+                        market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash())));
+    }
+
+    private void handleMargin(MarginEventDecoder event) {
+        Market market = catalog.getMarket(event.marketId());
+        boolean isSetting = event.reason() == MarginReason.SETTING;
+        if (isSetting) {
+            publish(
+                    "ACCOUNT_CONFIG_UPDATE",
+                    event.timeMs(),
+                    "ac",
+                    Json.createObject()
+                            .put("s", market.getSymbol())
+                            .put("l", new MarginBrackets(market).getLeverage(event.leverage())));
+        }
+        publishAccount(
+                isSetting ? "MARGIN_TYPE_CHANGE" : "MARGIN_TRANSFER",
+                event.cash(),
+                event.isolatedCash(),
+                0,
+                event.timeMs(),
+                Stream.of(formatPosition(
+                        market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash())));
+    }
+
+    /** The catalog's mark is at most a second old. */
+    private static ObjectNode formatPosition(Market market, long lots, long cost, MarginMode mode, long positionCash) {
+        boolean isIsolated = mode == MarginMode.ISOLATED;
+        return Json.createObject()
+                .put("s", market.getSymbol())
+                .put("pa", market.formatQuantity(lots))
+                .put("ep", market.formatAveragePrice(cost, lots))
+                .put("up", Json.formatCash(market.computeNotional(market.state().markPriceTicks(), lots) - cost))
+                .put("iw", isIsolated ? Json.formatCash(positionCash) : "0")
+                .put("mt", isIsolated ? "isolated" : "cross")
+                .put("ps", "BOTH");
     }
 
     private void handleOrder(OrderEventDecoder event) {
@@ -270,7 +305,7 @@ public final class UserStream {
             case FUNDING -> "FUNDING_FEE";
             default -> "INSURANCE_CLEAR";
         };
-        publishAccount(reason, event.cash(), event.amount(), event.timeMs(), Stream.empty());
+        publishAccount(reason, event.cash(), event.isolatedCash(), event.amount(), event.timeMs(), Stream.empty());
     }
 
     private void publishOrder(OrderState order, String executionType, @Nullable Fill fill) {
@@ -307,13 +342,14 @@ public final class UserStream {
         publish("ORDER_TRADE_UPDATE", timeMs, "o", fields);
     }
 
-    private void publishAccount(String reason, long cash, long change, long timeMs, Stream<ObjectNode> positions) {
+    private void publishAccount(
+            String reason, long cash, long isolatedCash, long change, long timeMs, Stream<ObjectNode> positions) {
         ObjectNode fields = Json.createObject().put("m", reason).set("P", Json.createArray(positions));
         fields.putArray("B")
                 .addObject()
                 .put("a", quoteAsset)
                 .put("wb", Json.formatCash(cash))
-                .put("cw", Json.formatCash(cash))
+                .put("cw", Json.formatCash(cash - isolatedCash))
                 .put("bc", Json.formatCash(change));
         publish("ACCOUNT_UPDATE", timeMs, "a", fields);
     }

@@ -30,7 +30,11 @@ public final class ApiException extends RuntimeException {
     public static final int BAD_API_KEY = -2015;
     public static final int TOO_MANY_ORDERS = -2025;
     public static final int BAD_LEVERAGE = -4028;
+    public static final int INSUFFICIENT_CROSS_BALANCE = -4050;
+    public static final int INSUFFICIENT_ISOLATED_BALANCE = -4051;
     public static final int DUPLICATE_CLIENT_ORDER_ID = -4116;
+    public static final int LEVERAGE_NEEDS_MARGIN = -2028;
+    public static final int ISOLATED_LEVERAGE_FIXED = -4161;
 
     private static final String UNKNOWN_OUTCOME_TEXT = "Unknown error, please check your request or try again later.";
 
@@ -101,6 +105,9 @@ public final class ApiException extends RuntimeException {
             case LIMIT_EXCEEDED -> TOO_MANY_ORDERS;
             case POSITION_LIMIT_EXCEEDED, POSITION_NOTIONAL_LIMIT -> -2027;
             case INSUFFICIENT_FUNDS -> -2018;
+            case ORDERS_OPEN -> -4047;
+            case POSITION_OPEN -> -4048;
+            case MARGIN_MODE -> -4054;
             case INVALID_QUANTITY -> -4005;
             case INVALID_PRICE -> -4002;
             case INVALID_CLIENT_ORDER_ID -> -4015;

@@ -67,6 +67,8 @@ public final class AccountHistoryEndpoints {
                 this::listFills,
                 "GET /fapi/v1/forceOrders",
                 this::listForcedFills,
+                "GET /fapi/v1/positionMargin/history",
+                this::listMarginAdjustments,
                 "GET /fapi/v1/income",
                 this::listIncome);
     }
@@ -146,6 +148,26 @@ public final class AccountHistoryEndpoints {
                         LedgerEntry::timeMs,
                         LedgerEntry::marketId,
                         this::formatIncome));
+    }
+
+    private CompletableFuture<JsonNode> listMarginAdjustments(WebAccount account, Parameters parameters) {
+        int sign = parameters.getChoice("type", "ALL", Map.of("ALL", 0, "1", 1, "2", -1));
+        var listing = HistoryCall.Listing.createMarketListing(
+                HistoryQuery.MARGIN_ADJUSTMENTS,
+                "",
+                500,
+                AccountEvent.MarginChange::timeMs,
+                AccountEvent.MarginChange::marketId,
+                (change, market) -> Json.createObject()
+                        .put("symbol", market.getSymbol())
+                        .put("type", change.amount() > 0 ? 1 : 2)
+                        .put("deltaType", "USER_ADJUST")
+                        .put("amount", Json.formatCash(Math.abs(change.amount())))
+                        .put("asset", quoteAsset)
+                        .put("time", change.timeMs())
+                        .put("positionSide", "BOTH"));
+        return account.limitLists(() -> new HistoryCall(account.session, catalog, parameters)
+                .listRows(listing, change -> sign * change.amount() >= 0, parameters.getLong("page", 1)));
     }
 
     private <T> CompletableFuture<JsonNode> listRows(

@@ -49,23 +49,39 @@ public final class MarginBrackets {
         return Math.ceilDiv(MILLION, leverage) == marginPpm ? leverage : leverage - 1;
     }
 
-    /** Returns the leverage of the first bracket, which every account has. */
+    /** Returns the leverage of the first bracket. */
     public int getMaxLeverage() {
         return brackets.getFirst().leverage();
     }
 
-    /** Returns the notional up to which {@link #getMaxLeverage} applies. */
-    public String formatMaxNotional() {
-        return brackets.getFirst().cap().toPlainString();
+    /** Returns the leverage in force for an account's {@code chosenLeverage}, which is 0 if it has chosen none. */
+    public int getLeverage(int chosenLeverage) {
+        return chosenLeverage == 0 ? getMaxLeverage() : Math.min(chosenLeverage, getMaxLeverage());
     }
 
-    /** Returns whether {@link #getMaxLeverage} applies to the whole of {@code notional}, in cash units. */
-    public boolean isInFirstBracket(long notional) {
+    /** Returns the cap of the last bracket that allows {@link #getLeverage}. */
+    public String formatMaxNotional(int chosenLeverage) {
+        return brackets.stream()
+                .filter(bracket -> bracket.leverage() >= getLeverage(chosenLeverage))
+                .toList()
+                .getLast()
+                .cap()
+                .toPlainString();
+    }
+
+    /** Returns whether {@link #getLeverage} applies to the whole of {@code notional}, in cash units. */
+    public boolean appliesLeverage(long notional, int chosenLeverage) {
         return brackets.size() == 1
-                || Decimals.toCashAmount(notional).compareTo(brackets.getFirst().cap()) <= 0;
+                || Decimals.toCashAmount(notional).compareTo(brackets.getFirst().cap()) <= 0
+                || (chosenLeverage != 0 && Math.ceilDiv(notional, chosenLeverage) >= computeInitialMargin(notional));
     }
 
-    /** Returns the initial margin of {@code notional} as the engine rounds it, in cash units. */
+    public long computeInitialMargin(long notional, int chosenLeverage) {
+        return Math.max(
+                computeInitialMargin(notional), chosenLeverage == 0 ? 0 : Math.ceilDiv(notional, chosenLeverage));
+    }
+
+    /** Returns the margin that the tiers require for {@code notional}, as the engine rounds it, in cash units. */
     public long computeInitialMargin(long notional) {
         long deduction = 0;
         int marginPpm = 0;

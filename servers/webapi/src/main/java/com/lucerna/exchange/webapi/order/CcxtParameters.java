@@ -26,7 +26,8 @@ final class CcxtParameters {
     private CcxtParameters() {}
 
     static void checkTranslations(Parameters parameters, OrderParser.Dialect dialect, Market market, OrderState order) {
-        parameters.getChoice("marginMode", "CROSS", Map.of("CROSS", true));
+        // As over REST, where CCXT omits this parameter, the market's setting decides.
+        parameters.getChoice("marginMode", "CROSS", Map.of("CROSS", true, "ISOLATED", true));
         parameters.getChoice("hedged", "FALSE", Map.of("FALSE", true));
         checkObserved(
                 parameters,

@@ -8,6 +8,7 @@ import com.lucerna.exchange.webapi.access.ListenKey;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.account.BalanceEndpoints;
 import com.lucerna.exchange.webapi.account.ConfigurationEndpoints;
+import com.lucerna.exchange.webapi.account.MarginEndpoints;
 import com.lucerna.exchange.webapi.account.SubAccountEndpoints;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiCall;
@@ -100,6 +101,7 @@ public final class WebApi {
         addBalanceRoutes(new BalanceEndpoints(accounts.getState().getCatalog(), quoteAsset));
         addConfigurationRoutes(new ConfigurationEndpoints(accounts.getState().getCatalog()));
 
+        addMarginRoutes(new MarginEndpoints(accounts.getState().getCatalog()));
         addSubAccountRoutes(new SubAccountEndpoints(quoteAsset));
         new AccountHistoryEndpoints(accounts.getState().getCatalog(), quoteAsset)
                 .getRoutes()
@@ -153,16 +155,20 @@ public final class WebApi {
         }
     }
 
+    private void addMarginRoutes(MarginEndpoints margins) {
+        addSigned("GET /fapi/v1/symbolConfig", margins::listConfigurations);
+        addCommand("POST /fapi/v1/leverage", margins::setLeverage);
+        addCommand("POST /fapi/v1/marginType", margins::setMarginMode);
+        addCommand("POST /fapi/v1/positionMargin", margins::adjustMargin);
+    }
+
     private void addConfigurationRoutes(ConfigurationEndpoints settings) {
         for (String path : List.of("accountConfig", "positionSide/dual", "multiAssetsMargin")) {
             addSigned("GET /fapi/v1/" + path, (account, _) -> settings.getModes(account));
         }
-        addSigned("GET /fapi/v1/symbolConfig", settings::listSymbolConfigurations);
+
         addSigned("GET /fapi/v1/commissionRate", settings::getCommissionRate);
-        addSigned("POST /fapi/v1/leverage", settings::setLeverage);
-        addSigned(
-                "POST /fapi/v1/marginType",
-                (account, parameters) -> settings.setMode(account, parameters, "marginType", "CROSSED"));
+
         addSigned(
                 "POST /fapi/v1/positionSide/dual",
                 (account, parameters) -> settings.setMode(account, parameters, "dualSidePosition", "FALSE"));

@@ -181,9 +181,18 @@ class CallEffectTest {
     }
 
     @Test
-    void acceptsOnlyTheLeverageInForce() throws IOException {
-        assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=2").getCode())
+    void acceptsOnlyTheDefaultMarginSettingUnderRulesVersion4() throws IOException {
+        orders.rulesVersion = 4;
+        assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=11").getCode())
                 .isEqualTo(ApiException.BAD_LEVERAGE);
+        assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=2").getCode())
+                .isEqualTo(ApiException.BAD_PARAMETER);
+        assertThat(sendCall("POST", "v1/marginType", "symbol=M1&marginType=ISOLATED")
+                        .getCode())
+                .isEqualTo(ApiException.BAD_PARAMETER);
+        assertThat(sendCall("POST", "v1/marginType", "symbol=M1&marginType=CROSSED")
+                        .getCode())
+                .isEqualTo(200);
         assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=10")
                         .body()
                         .get("leverage")

@@ -162,6 +162,7 @@ class MarketChangeTest {
                     .lots(10)
                     .cost(1_000_000_000)
                     .markPriceTicks(100);
+            account.marginsCount(0);
             return account;
         });
         assertThat(sendCall("GET", "v3/positionRisk", "").findValuesAsString("leverage"))
@@ -200,6 +201,7 @@ class MarketChangeTest {
                     .lots(lots)
                     .openBuyLots(openBuyLots)
                     .markPriceTicks(100);
+            account.marginsCount(0);
             return account;
         });
         setMarkets(List.of(new MarginTier(0, 50_000), new MarginTier(1_000_000_000, 200_000)), "M1");

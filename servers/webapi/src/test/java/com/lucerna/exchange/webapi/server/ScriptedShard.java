@@ -344,6 +344,7 @@ final class ScriptedShard implements LinkListener {
                 AccountReplyEncoder account =
                         replyWriter.begin(new AccountReplyEncoder()).sequence(sequence);
                 account.positionsCount(0);
+                account.marginsCount(0);
                 yield account;
             }
             case ExchangeQueryDecoder.TEMPLATE_ID ->

@@ -1,10 +1,12 @@
 package com.lucerna.exchange.reference.driver;
 
 import com.lucerna.exchange.protocol.AdminSignatureInput;
+import com.lucerna.exchange.protocol.sbe.AdjustMarginEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
@@ -12,6 +14,8 @@ import com.lucerna.exchange.protocol.sbe.RevokeKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapEncoder;
+import com.lucerna.exchange.protocol.sbe.SetLeverageEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMarginModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleMarketEncoder;
@@ -46,6 +50,22 @@ public final class Commands {
         return EncodedMessage.encodeMessage(
                 new SetDeadManSwitchEncoder(),
                 command -> command.marketId(marketId).timeoutMs(timeoutMs));
+    }
+
+    public static EncodedMessage encodeLeverage(int marketId, int leverage) {
+        return EncodedMessage.encodeMessage(
+                new SetLeverageEncoder(), command -> command.marketId(marketId).leverage(leverage));
+    }
+
+    public static EncodedMessage encodeMarginMode(int marketId, MarginMode mode) {
+        return EncodedMessage.encodeMessage(
+                new SetMarginModeEncoder(),
+                command -> command.marketId(marketId).marginMode(mode));
+    }
+
+    public static EncodedMessage encodeAdjustMargin(int marketId, long amount) {
+        return EncodedMessage.encodeMessage(
+                new AdjustMarginEncoder(), command -> command.marketId(marketId).amount(amount));
     }
 
     public static EncodedMessage encodeWithdraw(long amount) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -7,9 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An account. Every total is recomputed from the positions and the orders on each call. */
 final class Account {
@@ -18,7 +21,12 @@ final class Account {
     final int id;
     final NavigableMap<Integer, Position> positions = new TreeMap<>();
     final NavigableMap<Long, Order> openOrders = new TreeMap<>();
-    final Map<String, Order> ordersByClientId = new TreeMap<>();
+    final NavigableMap<Integer, MarginSetting> marginSettings = new TreeMap<>();
+
+    /** An isolated account shares this map with its holder. */
+    final Map<String, Order> ordersByClientId;
+
+    private final @Nullable Account holder;
     private final Map<Integer, QuoteGroup> quoteGroups = new TreeMap<>();
 
     /** The codes of the rejected web orders that are still kept, by {@link Order#listTerms()}. */
@@ -33,8 +41,59 @@ final class Account {
     boolean isLiquidating;
     int scanLevel;
 
+    /** Whether it has had an order event or a fill since the last release of isolated cash. */
+    boolean hasChanged;
+
     Account(int id) {
+        this(id, null);
+    }
+
+    /** With a {@code holder}, it creates an isolated account. */
+    Account(int id, @Nullable Account holder) {
         this.id = id;
+        this.holder = holder;
+        ordersByClientId = holder == null ? new TreeMap<>() : holder.ordersByClientId;
+    }
+
+    boolean isIsolated() {
+        return holder != null;
+    }
+
+    Account getHolder() {
+        return holder == null ? this : holder;
+    }
+
+    Optional<MarginSetting> findSetting(Market market) {
+        return Optional.ofNullable(getHolder().marginSettings.get(market.id));
+    }
+
+    int getLeverage(Market market) {
+        return findSetting(market).map(setting -> setting.leverage).orElse(0);
+    }
+
+    /** Returns the account that has this holder's position and orders in {@code market}. */
+    Account getTradingAccount(Market market) {
+        return findSetting(market)
+                .filter(setting -> setting.mode == MarginMode.ISOLATED)
+                .map(setting -> setting.isolated)
+                .orElse(this);
+    }
+
+    /** Returns this holder and its isolated accounts. */
+    Stream<Account> findHeldAccounts() {
+        return Stream.concat(Stream.of(this), marginSettings.values().stream().map(setting -> setting.isolated));
+    }
+
+    Stream<Order> findHeldOrders() {
+        return findHeldAccounts().flatMap(account -> account.openOrders.values().stream());
+    }
+
+    long sumHeldAccounts(ToLongFunction<Account> term) {
+        return findHeldAccounts().mapToLong(term).sum();
+    }
+
+    long computeTotalCash() {
+        return sumHeldAccounts(account -> account.cash);
     }
 
     Position getPosition(Market market) {
@@ -100,7 +159,8 @@ final class Account {
         long exposureLots = Math.max(
                 computeExposureLots(market, side) + addedLots,
                 computeExposureLots(market, Arithmetic.getOpposite(side)));
-        return market.computeMargin(market.computeNotional(market.markTicks, exposureLots));
+        return MarginSetting.computeInitialMargin(
+                market, market.computeNotional(market.markTicks, exposureLots), getLeverage(market));
     }
 
     long computeInitialMargin() {

@@ -171,7 +171,7 @@ final class Administration {
                 0,
                 state.ownership.subAccounts.containsKey(accountId) ? 0 : Integer.MAX_VALUE);
         if (state.hasRules(RulesVersion.V5)
-                && state.accounts.containsKey(accountId)
+                && state.getHolders().containsKey(accountId)
                 && state.getAccount(accountId).requestsPerSecond != requestsPerSecond) {
             events.emitRecord(
                     OutputRecord.ROUTE_GATEWAY,

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
@@ -10,6 +11,9 @@ import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.FundingEventEncoder;
+import com.lucerna.exchange.protocol.sbe.MarginEventEncoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.PriceEventEncoder;
@@ -51,7 +55,12 @@ final class EventWriter {
     }
 
     void emitRecord(int route, int key, MessageEncoderFlyweight encoder) {
-        int messageLength = MessageWriter.getMessageLength(encoder);
+        emitRecord(route, key, encoder, MessageVersions.LATEST);
+    }
+
+    private void emitRecord(int route, int key, MessageEncoderFlyweight encoder, int version) {
+        int messageLength =
+                MessageVersions.downgradeMessage(encoder.buffer(), 0, MessageWriter.getMessageLength(encoder), version);
         var record = new UnsafeBuffer(new byte[OutputRecord.HEADER_BYTES + messageLength]);
         OutputRecord.putHeader(record, 0, route, key, messageLength);
         record.putBytes(OutputRecord.HEADER_BYTES, writer.getBuffer(), 0, messageLength);
@@ -120,8 +129,9 @@ final class EventWriter {
             order.updateTimeMs = state.nowMs;
             order.closeReason = order.isOpen() ? OrderReason.PLACED : reason;
         }
+        order.account.hasChanged = true;
         OrderEventEncoder event = beginMessage(new OrderEventEncoder())
-                .sequence(++order.account.sequence)
+                .sequence(++order.account.getHolder().sequence)
                 .marketId(order.market.id)
                 .side(order.side)
                 .timeInForce(order.timeInForce)
@@ -139,13 +149,14 @@ final class EventWriter {
                 .expireTimeMs(order.expireTimeMs)
                 .clientOrderId(order.clientOrderId);
         order.encodeFlags(event.flags());
-        emitRecord(OutputRecord.ROUTE_ACCOUNT, order.account.id, event);
+        emitRecord(OutputRecord.ROUTE_ACCOUNT, order.account.getHolder().id, event);
     }
 
     /** Emits the event of a fill of the market's latest trade. */
     void emitFillEvent(Fill fill, long realizedPnl) {
-        Account account = fill.account();
-        Position position = account.getPosition(fill.market());
+        Account account = fill.account().getHolder();
+        Position position = fill.account().getPosition(fill.market());
+        fill.account().hasChanged = true;
         emitRecord(
                 OutputRecord.ROUTE_ACCOUNT,
                 account.id,
@@ -163,11 +174,37 @@ final class EventWriter {
                         .realizedPnl(realizedPnl)
                         .positionLots(position.lots)
                         .positionCost(position.cost)
-                        .cash(account.cash)
+                        .cash(account.computeTotalCash())
+                        .timeMs(state.nowMs)
+                        .isolatedCash(account.computeTotalCash() - account.cash)
+                        .positionCash(fill.account().isIsolated() ? fill.account().cash : 0)
+                        .marginMode(fill.account().isIsolated() ? MarginMode.ISOLATED : MarginMode.CROSS),
+                account.marginSettings.isEmpty() ? MessageVersions.FIRST : MessageVersions.LATEST);
+    }
+
+    void emitMarginEvent(MarginSetting setting, MarginReason reason, long amount) {
+        Account holder = setting.isolated.getHolder();
+        Position position = holder.getTradingAccount(setting.market).getPosition(setting.market);
+        emitRecord(
+                OutputRecord.ROUTE_ACCOUNT,
+                holder.id,
+                beginMessage(new MarginEventEncoder())
+                        .sequence(++holder.sequence)
+                        .marketId(setting.market.id)
+                        .reason(reason)
+                        .marginMode(setting.mode)
+                        .leverage(setting.leverage)
+                        .amount(amount)
+                        .positionLots(position.lots)
+                        .positionCost(position.cost)
+                        .cash(holder.computeTotalCash())
+                        .isolatedCash(holder.computeTotalCash() - holder.cash)
+                        .positionCash(setting.isolated.cash)
                         .timeMs(state.nowMs));
     }
 
-    void emitBalanceEvent(Account account, int marketId, BalanceReason reason, long amount) {
+    void emitBalanceEvent(Account changedAccount, int marketId, BalanceReason reason, long amount) {
+        Account account = changedAccount.getHolder();
         emitRecord(
                 OutputRecord.ROUTE_ACCOUNT,
                 account.id,
@@ -176,7 +213,8 @@ final class EventWriter {
                         .marketId(marketId)
                         .reason(reason)
                         .amount(amount)
-                        .cash(account.cash)
+                        .cash(account.computeTotalCash())
+                        .isolatedCash(account.computeTotalCash() - account.cash)
                         .timeMs(state.nowMs));
     }
 }

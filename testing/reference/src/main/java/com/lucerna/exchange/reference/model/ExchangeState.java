@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +31,10 @@ final class ExchangeState {
     record TimerId(boolean isDisconnect, int ownerId, int marketId) {}
 
     final NavigableMap<Integer, Account> accounts = new TreeMap<>();
+
+    /** In the order of their creation, which is that of the ids of their isolated accounts. */
+    final List<MarginSetting> marginSettings = new ArrayList<>();
+
     final NavigableMap<Integer, Market> markets = new TreeMap<>();
     final NavigableMap<Integer, Key> keys = new TreeMap<>();
     final Set<Integer> revokedKeyIds = new TreeSet<>();
@@ -120,7 +125,18 @@ final class ExchangeState {
 
     Account getAccount(int accountId) {
         return Optional.ofNullable(accounts.get(accountId))
+                .filter(account -> !account.isIsolated())
                 .orElseThrow(() -> new Rejection(ResultCode.UNKNOWN_ACCOUNT));
+    }
+
+    /** Returns an account that exists, isolated or not. */
+    Account getAnyAccount(int accountId) {
+        return Objects.requireNonNull(accounts.get(accountId));
+    }
+
+    /** Returns the accounts that are not isolated. */
+    NavigableMap<Integer, Account> getHolders() {
+        return accounts.headMap(Limits.MAX_ACCOUNT_ID, true);
     }
 
     Market getMarket(int marketId) {
@@ -137,7 +153,9 @@ final class ExchangeState {
         if (orderId == 0) {
             return Optional.ofNullable(account.ordersByClientId.get(clientOrderId));
         }
-        return Optional.ofNullable(account.openOrders.get(orderId))
+        return account.findHeldOrders()
+                .filter(order -> order.id == orderId)
+                .findAny()
                 .or(() -> account.ordersByClientId.values().stream()
                         .filter(order -> order.id == orderId)
                         .findAny());

@@ -30,7 +30,7 @@ final class IdempotencyEntries {
     Optional<ResultCode> findRejection(Account account, EncodedMessage message) {
         String request = formatRequest(message);
         return entries.stream()
-                .filter(entry -> entry.order.account.id == account.id
+                .filter(entry -> entry.order.account.getHolder().id == account.id
                         && entry.order.id == 0
                         && entry.request.equals(request)
                         && !isExpired(entry))
@@ -73,7 +73,9 @@ final class IdempotencyEntries {
     /** Rejections and transfers are orderless. */
     boolean hasRoomForOrderlessEntry(Account account) {
         List<Integer> accountIds = Stream.concat(
-                        entries.stream().filter(entry -> entry.order.id == 0).map(entry -> entry.order.account.id),
+                        entries.stream()
+                                .filter(entry -> entry.order.id == 0)
+                                .map(entry -> entry.order.account.getHolder().id),
                         transfers.stream().map(Transfer::ownerId))
                 .toList();
         return (!state.hasMemoryPressure && accountIds.size() < 1 << 25)

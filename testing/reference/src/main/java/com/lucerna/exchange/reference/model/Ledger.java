@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -63,20 +64,53 @@ final class Ledger {
         return Outcome.createFromCode(ResultCode.OK, account.withdrawnTotal);
     }
 
-    void transferCash(Account source, Account target, long amount) {
+    void checkTransfer(Account source, Account target, long amount) {
         checkDebit(source, amount);
         require(target.cash + amount <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
+    }
+
+    /** Returns the most of {@code freeCash} that the other checks of a transfer allow. */
+    long limitTransfer(Account source, Account target, long freeCash) {
+        try {
+            checkDebitState(source);
+        } catch (Rejection _) {
+            return 0;
+        }
+        return Math.max(
+                0,
+                Math.min(
+                        freeCash,
+                        Math.min(
+                                state.depositedTotal - state.withdrawnTotal,
+                                ExchangeState.BALANCE_LIMIT - target.cash)));
+    }
+
+    void moveMargin(MarginSetting setting, MarginReason reason, long amount) {
+        Account target = amount > 0 ? setting.isolated : setting.isolated.getHolder();
+        setting.isolated.getHolder().addCash(-amount);
+        setting.isolated.addCash(amount);
+        events.emitMarginEvent(setting, reason, amount);
+        state.isScanRequested |= target.isLiquidating || state.solvency.isHolding;
+        state.insurance.setClaim(target, state.insurance.getClaim(target) - Math.abs(amount));
+    }
+
+    void transferCash(Account source, Account target, long amount) {
+        checkTransfer(source, target, amount);
         changeBalance(source, 0, BalanceReason.TRANSFER, -amount);
         creditCash(target, BalanceReason.TRANSFER, amount);
     }
 
-    private void checkDebit(Account account, long amount) {
-        require(amount > 0, ResultCode.INVALID_AMOUNT);
+    private void checkDebitState(Account account) {
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
         require(
                 account.getNonzeroPositions().stream().noneMatch(position -> position.market.mode == MarketMode.HALTED),
                 ResultCode.MARKET_MODE);
         require(!state.hasOutdatedPosition(account), ResultCode.NO_MARK_PRICE);
+    }
+
+    private void checkDebit(Account account, long amount) {
+        require(amount > 0, ResultCode.INVALID_AMOUNT);
+        checkDebitState(account);
         require(
                 amount
                         <= Math.min(

@@ -209,7 +209,7 @@ final class Liquidation {
         if (scores.isEmpty()) {
             return false;
         }
-        Account counterparty = state.getAccount(Collections.max(
+        Account counterparty = state.getAnyAccount(Collections.max(
                         scores.entrySet(),
                         Map.Entry.<Integer, Long>comparingByValue().thenComparingInt(entry -> -entry.getKey()))
                 .getKey());

@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountsQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
@@ -49,6 +50,8 @@ import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
 import com.lucerna.exchange.protocol.sbe.SetFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
+import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarginModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
@@ -119,6 +122,9 @@ final class MessageValidator {
                 || decoder instanceof MassCancelSparingStopsDecoder
                 || decoder instanceof SetDeadManSwitchSparingStopsDecoder
                 || decoder instanceof SetInsuranceCapDecoder
+                || decoder instanceof SetLeverageDecoder
+                || decoder instanceof SetMarginModeDecoder
+                || decoder instanceof AdjustMarginDecoder
                 || decoder instanceof CreateSubAccountDecoder
                 || decoder instanceof CreateKeyDecoder
                 || decoder instanceof DeleteKeyDecoder
@@ -221,6 +227,7 @@ final class MessageValidator {
             case CancelMatchingOrderDecoder command ->
                 areDefined(command.requiresTrigger().value());
             case AmendMatchingOrderDecoder command -> areDefined(command.side().value());
+            case SetMarginModeDecoder command -> areDefined(command.marginMode().value());
             case UpdateListenKeyDecoder command -> areDefined(command.action().value());
             case MassCancelSparingStopsDecoder command ->
                 areDefined(command.side().value());

@@ -39,13 +39,16 @@ final class OrderEntry {
     private final OrderRegistry registry;
     private final Matching matching;
     private final IdempotencyEntries idempotency;
+    private final Margins margins;
 
     OrderEntry(
             ExchangeState state,
             EventWriter events,
             OrderRegistry registry,
             Matching matching,
-            IdempotencyEntries idempotency) {
+            IdempotencyEntries idempotency,
+            Margins margins) {
+        this.margins = margins;
         this.state = state;
         this.events = events;
         this.registry = registry;
@@ -125,7 +128,7 @@ final class OrderEntry {
     }
 
     private static Order createOrder(Account account, Market market, OrderRequest request) {
-        var order = new Order(account, market, request.side);
+        var order = new Order(account.getTradingAccount(market), market, request.side);
         order.timeInForce = request.timeInForce;
         order.selfTrade = request.selfTrade;
         order.triggerKind = request.triggerKind;
@@ -168,7 +171,7 @@ final class OrderEntry {
                     ResultCode.LIMIT_EXCEEDED);
         }
         require(!registry.isFull(), ResultCode.LIMIT_EXCEEDED);
-        require(!order.isFromWebApi || registry.hasRoomForWebOrder(account), ResultCode.LIMIT_EXCEEDED);
+        require(!order.isFromWebApi || registry.hasRoomForWebOrder(account.getHolder()), ResultCode.LIMIT_EXCEEDED);
         require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
         require(state.hasRoomForPosition() || account.getPosition(order.market).lots != 0, ResultCode.LIMIT_EXCEEDED);
     }
@@ -185,7 +188,10 @@ final class OrderEntry {
             require(
                     untriggeredCount < MAX_UNTRIGGERED_ORDERS && (isProtective || hasMemory(order)),
                     ResultCode.LIMIT_EXCEEDED);
-            require(order.account.computeEquity() > 0, ResultCode.INSUFFICIENT_MARGIN);
+            require(
+                    order.account.computeEquity() > 0
+                            || order.account.getHolder().computeEquity() > 0,
+                    ResultCode.INSUFFICIENT_MARGIN);
         }
     }
 
@@ -209,6 +215,11 @@ final class OrderEntry {
                     !order.canRest() || restingCount < (hasMemory(order) ? MAX_RESTING_REDUCE_ONLY_ORDERS : 4),
                     ResultCode.LIMIT_EXCEEDED);
         }
+        long lots = quantityLots;
+        margins.runWithTopUp(order, priceTicks, lots, () -> admitFundedOrder(order, priceTicks, lots));
+    }
+
+    private void admitFundedOrder(Order order, long priceTicks, long quantityLots) {
         checkAddedRisk(order, priceTicks, quantityLots);
         checkFills(order, priceTicks, quantityLots);
         boolean passesFillOrKill =
@@ -322,7 +333,7 @@ final class OrderEntry {
 
     Outcome amendOrder(Account account, AmendOrderDecoder command) {
         Order order = selectOrder(account, command.orderId(), command.clientOrderId());
-        return amendOrder(account, order, command.priceTicks(), command.quantityLots());
+        return amendOrder(order, command.priceTicks(), command.quantityLots());
     }
 
     Outcome amendMatchingOrder(Account account, AmendMatchingOrderDecoder command) {
@@ -331,10 +342,10 @@ final class OrderEntry {
         require(
                 command.triggerPriceTicks() == -1 || command.triggerPriceTicks() == order.triggerPriceTicks,
                 ResultCode.INVALID_PARAMETER);
-        return amendOrder(account, order, command.priceTicks(), command.quantityLots());
+        return amendOrder(order, command.priceTicks(), command.quantityLots());
     }
 
-    private Outcome amendOrder(Account account, Order order, long requestedTicks, long requestedLots) {
+    private Outcome amendOrder(Order order, long requestedTicks, long requestedLots) {
         Market market = order.market;
         require(order.status == OrderStatus.OPEN, ResultCode.INVALID_TRIGGER);
         require(!order.isExpired(state.latestMs) && !order.isSuspended, ResultCode.INVALID_EXPIRY);
@@ -345,7 +356,8 @@ final class OrderEntry {
         require(market.isValidPrice(priceTicks), ResultCode.INVALID_PRICE);
         if (order.isReduceOnly) {
             quantityLots = Math.min(
-                    quantityLots, order.filledLots + account.getPosition(market).getReducibleLots(order.side));
+                    quantityLots,
+                    order.filledLots + order.account.getPosition(market).getReducibleLots(order.side));
         }
         if (quantityLots <= order.filledLots) {
             registry.removeOrder(order, OrderReason.AMENDED);
@@ -355,8 +367,11 @@ final class OrderEntry {
             state.ownership.checkOrder(
                     order, state.senderKeyId, quantityLots - order.filledLots, quantityLots - order.quantityLots);
             checkPriceBand(order, priceTicks);
-            checkAddedRisk(order, priceTicks, quantityLots - order.quantityLots);
-            checkFills(order, priceTicks, quantityLots - order.filledLots);
+            long lots = quantityLots - order.filledLots;
+            margins.runWithTopUp(order, priceTicks, lots, () -> {
+                checkAddedRisk(order, priceTicks, lots - order.getRemainingLots());
+                checkFills(order, priceTicks, lots);
+            });
             long listedPriceTicks = order.priceTicks;
             market.getBook(order.side).remove(order);
             order.priceTicks = priceTicks;

@@ -90,12 +90,18 @@ final class OrderRegistry {
         return order.isSuspended ? Optional.of(OrderReason.DEAD_MAN_SWITCH) : Optional.empty();
     }
 
-    /** Voids the account's orders in {@code marketId} (0 for all), and returns their number. */
+    /** Voids the account's orders in {@code marketId} (0 for all), but not those of its isolated accounts. */
     int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason) {
-        return voidOrders(account, marketId, sides, reason, /* sparesStops= */ false);
+        return voidOwnOrders(account, marketId, sides, reason, /* sparesStops= */ false);
     }
 
-    int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
+    /** Voids the orders of a holder and of its isolated accounts, and returns their number. */
+    int voidOrders(Account holder, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
+        return (int) holder.sumHeldAccounts(account -> voidOwnOrders(account, marketId, sides, reason, sparesStops));
+    }
+
+    private int voidOwnOrders(
+            Account account, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
         List<Order> orders = account.openOrders.values().stream()
                 .filter(order -> !sparesStops || order.triggerKind == TriggerKind.NONE)
                 .filter(order -> !order.isVoided && (marketId == 0 || order.market.id == marketId))

@@ -48,7 +48,7 @@ final class OwnerReplies {
                     .accountId(subAccount.id())
                     .name(subAccount.name())
                     .createTimeMs(subAccount.createTimeMs())
-                    .cash(state.getAccount(subAccount.id()).cash);
+                    .cash(state.getAccount(subAccount.id()).computeTotalCash());
         }
 
         List<ExchangeState.Key> keys = findUnrevokedKeys(ownerId)

@@ -81,7 +81,7 @@ final class OwnerRequests {
         require(
                 ownership.listSubAccounts(owner.id).size() < 64 && command.minId() <= state.getMaxId(),
                 ResultCode.LIMIT_EXCEEDED);
-        int accountId = Math.min(Math.max(command.minId(), state.accounts.lastKey() + 1), state.getMaxId());
+        int accountId = Math.min(Math.max(command.minId(), state.getHolders().lastKey() + 1), state.getMaxId());
         while (state.accounts.containsKey(accountId)) {
             accountId--;
         }

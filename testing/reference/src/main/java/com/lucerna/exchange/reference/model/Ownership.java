@@ -45,8 +45,11 @@ final class Ownership {
     }
 
     int getOwnerId(int accountId) {
-        SubAccount subAccount = subAccounts.get(accountId);
-        return subAccount == null ? accountId : subAccount.ownerId();
+        int holderId = state.accounts.containsKey(accountId)
+                ? state.getAnyAccount(accountId).getHolder().id
+                : accountId;
+        SubAccount subAccount = subAccounts.get(holderId);
+        return subAccount == null ? holderId : subAccount.ownerId();
     }
 
     List<SubAccount> listSubAccounts(int ownerId) {
@@ -95,7 +98,7 @@ final class Ownership {
     boolean isRestricted(Order order) {
         return Stream.of(
                         new Target(RiskLevel.OWNER, getOwnerId(order.account.id)),
-                        new Target(RiskLevel.ACCOUNT, order.account.id),
+                        new Target(RiskLevel.ACCOUNT, order.account.getHolder().id),
                         new Target(RiskLevel.KEY, order.keyId))
                 .map(this::getTradingState)
                 .anyMatch(tradingState -> order.isReduceOnly
@@ -116,8 +119,8 @@ final class Ownership {
         long ownerLots = addsExposure || (sharesSide && addsRestingLots)
                 ? sumGrossLots(listAccounts(owner), order) + addedLots
                 : 0;
-        for (Target target :
-                List.of(owner, new Target(RiskLevel.ACCOUNT, order.account.id), new Target(RiskLevel.KEY, keyId))) {
+        for (Target target : List.of(
+                owner, new Target(RiskLevel.ACCOUNT, order.account.getHolder().id), new Target(RiskLevel.KEY, keyId))) {
             requireAt(target, getTradingState(target) != TradingState.BLOCKED, ResultCode.TRADING_BLOCKED);
             if (!order.isReduceOnly) {
                 requireAt(target, getTradingState(target) == TradingState.ACTIVE, ResultCode.REDUCE_ONLY_REQUIRED);
@@ -150,6 +153,7 @@ final class Ownership {
 
     private static long sumGrossLots(List<Account> accounts, Order order) {
         return accounts.stream()
+                .flatMap(Account::findHeldAccounts)
                 .mapToLong(account -> account.computeOpenLots(order.market, order.side)
                         + account.getPosition(order.market).getReducibleLots(Arithmetic.getOpposite(order.side)))
                 .sum();

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.KeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.KeyReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
@@ -37,6 +38,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,7 +99,7 @@ final class QueryReplies {
         List<Account> accounts = new ArrayList<>();
         List<Map.Entry<Account, Position>> positions = new ArrayList<>();
         AccountsReplyEncoder reply = writer.begin(new AccountsReplyEncoder()).nextAccountId(-1);
-        for (Account account : state.accounts.values()) {
+        for (Account account : state.getHolders().values()) {
             if (account.id < query.minAccountId() || account.id > query.maxAccountId()) {
                 continue;
             }
@@ -106,7 +108,7 @@ final class QueryReplies {
                 break;
             }
             accounts.add(account);
-            account.positions.values().stream()
+            findHeldPositions(account)
                     .filter(position -> position.lots != 0)
                     .forEach(position -> positions.add(Map.entry(account, position)));
         }
@@ -114,8 +116,8 @@ final class QueryReplies {
         accounts.forEach(account -> accountRows
                 .next()
                 .accountId(account.id)
-                .cash(account.cash)
-                .equity(account.computeEquity())
+                .cash(account.computeTotalCash())
+                .equity(account.sumHeldAccounts(Account::computeEquity))
                 .depositedTotal(account.depositedTotal)
                 .withdrawnTotal(account.withdrawnTotal));
         var positionRows = reply.positionsCount(positions.size());
@@ -136,19 +138,21 @@ final class QueryReplies {
         AccountReplyEncoder reply = writer.begin(new AccountReplyEncoder())
                 .accountId(account.id)
                 .sequence(account.sequence)
-                .cash(account.cash)
-                .equity(account.computeEquity())
+                .cash(account.computeTotalCash())
+                .equity(account.sumHeldAccounts(Account::computeEquity))
                 .initialMargin(account.computeInitialMargin())
                 .maintenanceMargin(account.computeMaintenanceMargin())
                 .withdrawable(state.solvency.computeWithdrawable(account))
                 .depositedTotal(account.depositedTotal)
                 .withdrawnTotal(account.withdrawnTotal)
-                .openOrderCount((int) account.openOrders.values().stream()
-                        .filter(Order::isActive)
-                        .count());
-        List<Position> positions = account.positions.values().stream()
+                .openOrderCount(
+                        (int) account.findHeldOrders().filter(Order::isActive).count());
+        List<Position> positions = findHeldPositions(account)
                 .filter(position -> position.lots != 0
-                        || SIDES.stream().anyMatch(side -> account.computeOpenLots(position.market, side) != 0))
+                        || SIDES.stream()
+                                .anyMatch(side -> account.getTradingAccount(position.market)
+                                                .computeOpenLots(position.market, side)
+                                        != 0))
                 .toList();
         AccountReplyEncoder.PositionsEncoder rows = reply.positionsCount(positions.size());
         for (Position position : positions) {
@@ -157,10 +161,30 @@ final class QueryReplies {
                     .lots(position.lots)
                     .cost(position.cost)
                     .markPriceTicks(position.market.markTicks)
-                    .openBuyLots(account.computeOpenLots(position.market, Side.BUY))
-                    .openSellLots(account.computeOpenLots(position.market, Side.SELL));
+                    .openBuyLots(account.getTradingAccount(position.market).computeOpenLots(position.market, Side.BUY))
+                    .openSellLots(
+                            account.getTradingAccount(position.market).computeOpenLots(position.market, Side.SELL));
         }
+        List<MarginSetting> settings = account.marginSettings.values().stream()
+                .filter(setting ->
+                        setting.leverage != 0 || setting.mode == MarginMode.ISOLATED || setting.isolated.cash != 0)
+                .toList();
+        AccountReplyEncoder.MarginsEncoder marginRows = reply.marginsCount(settings.size());
+        settings.forEach(setting -> marginRows
+                .next()
+                .marketId(setting.market.id)
+                .marginMode(setting.mode)
+                .leverage(setting.leverage)
+                .cash(setting.isolated.cash)
+                .equity(setting.isolated.computeEquity())
+                .withdrawable(state.solvency.computeWithdrawable(setting.isolated)));
         return reply;
+    }
+
+    private Stream<Position> findHeldPositions(Account holder) {
+        return state.markets.values().stream()
+                .map(market -> holder.getTradingAccount(market).positions.get(market.id))
+                .filter(Objects::nonNull);
     }
 
     private MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
@@ -176,8 +200,7 @@ final class QueryReplies {
         List<Market> markets = state.selectMarkets(query.marketId());
         int rowLimit = selectRowLimit(query.maxCount(), MAX_ORDER_ROWS);
         List<Order> orders = selectPage(
-                account.openOrders.values().stream()
-                        .filter(order -> order.isActive() && markets.contains(order.market)),
+                account.findHeldOrders().filter(order -> order.isActive() && markets.contains(order.market)),
                 order -> new long[] {order.market.id, order.side.value(), order.id},
                 cursorKey,
                 rowLimit);
@@ -343,8 +366,8 @@ final class QueryReplies {
                 .position(state.position)
                 .timeMs(state.nowMs)
                 .rulesVersion(rulesVersion)
-                .accountCount(state.accounts.size())
-                .maxAccountId(state.accounts.lastKey())
+                .accountCount(state.getHolders().size())
+                .maxAccountId(state.getHolders().lastKey())
                 .maxKeyId(state.keys.lastKey())
                 .sessionCount(state.sessions.size())
                 .restingOrderCount(state.markets.values().stream()
@@ -366,7 +389,7 @@ final class QueryReplies {
                 .epochLengthMs(state.epochLengthMs)
                 .adminSequence(state.adminSequence)
                 .areWithdrawalsPaused(state.areWithdrawalsPaused ? Flag.YES : Flag.NO)
-                .nextAccountId(IntStream.iterate(state.accounts.lastKey() + 1, id -> id - 1)
+                .nextAccountId(IntStream.iterate(state.getHolders().lastKey() + 1, id -> id - 1)
                         .filter(id -> id <= state.getMaxId() && !state.accounts.containsKey(id))
                         .findFirst()
                         .orElseThrow());

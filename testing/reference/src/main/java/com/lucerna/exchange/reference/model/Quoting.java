@@ -51,6 +51,7 @@ final class Quoting {
 
     Outcome replaceQuotes(Account account, Session session, MassQuoteDecoder command) {
         Market market = state.getMarket(command.marketId());
+        require(!account.getTradingAccount(market).isIsolated(), ResultCode.MARGIN_MODE);
         QuoteGroup group = account.getQuoteGroup(command.groupId());
         List<Level> bids = new ArrayList<>();
         List<Level> asks = new ArrayList<>();

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
@@ -39,6 +40,8 @@ import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectScopeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarginModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
@@ -71,7 +74,8 @@ public final class ReferenceEngine implements BatchExecutor {
     private final OrderRegistry registry = new OrderRegistry(state, events);
     private final Matching matching = new Matching(state, events, registry, ledger);
     private final IdempotencyEntries idempotency = new IdempotencyEntries(state);
-    private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching, idempotency);
+    private final Margins margins = new Margins(state, events, ledger);
+    private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching, idempotency, margins);
     private final Quoting quoting = new Quoting(state, registry, matching);
     private final Pricing pricing = new Pricing(state, events);
     private final RiskScan riskScan =
@@ -105,6 +109,7 @@ public final class ReferenceEngine implements BatchExecutor {
         orderEntry.fireTriggers();
         state.resetStepBudgets();
         riskScan.runSlice();
+        margins.releaseDueAccounts();
         registry.forgetClosedOrders(inputs.length);
         idempotency.removeExpiredEntries(inputs.length);
         ledger.checkInvariants();
@@ -152,6 +157,12 @@ public final class ReferenceEngine implements BatchExecutor {
     }
 
     private Outcome executeCommand(Session session, EncodedMessage message) {
+        Outcome outcome = dispatchCommand(session, message);
+        margins.releaseChangedAccounts();
+        return outcome;
+    }
+
+    private Outcome dispatchCommand(Session session, EncodedMessage message) {
         ExchangeState.Key key = session.key;
         state.senderKeyId = key.id();
         try {
@@ -183,6 +194,12 @@ public final class ReferenceEngine implements BatchExecutor {
                 case SetQuoteProtectionDecoder command -> Quoting.setProtection(authorizeTrading(key), command);
                 case ResetQuoteProtectionDecoder command ->
                     Quoting.resetProtection(authorizeTrading(key), command.groupId());
+                case SetLeverageDecoder command ->
+                    margins.setLeverage(authorizeTrading(key), command.marketId(), command.leverage());
+                case SetMarginModeDecoder command ->
+                    margins.setMarginMode(authorizeTrading(key), command.marketId(), command.marginMode());
+                case AdjustMarginDecoder command ->
+                    margins.adjustMargin(authorizeTrading(key), command.marketId(), command.amount());
                 case CreateSubAccountDecoder command -> ownerRequests.createSubAccount(key, command);
                 case CreateKeyDecoder command -> ownerRequests.createKey(key, command);
                 case DeleteKeyDecoder command -> ownerRequests.deleteKey(key, command.keyId());
@@ -232,7 +249,8 @@ public final class ReferenceEngine implements BatchExecutor {
                 || registry.findLapsedOrders().findAny().isPresent()
                 || !orderEntry.findDueTriggers().isEmpty()
                 || !orderEntry.findRetries().isEmpty()
-                || riskScan.hasPendingWork();
+                || riskScan.hasPendingWork()
+                || margins.findDueReleases().findAny().isPresent();
     }
 
     @Override
@@ -251,6 +269,7 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public int getMinRulesVersion() {
         if (!state.ownership.tiers.isEmpty()
+                || !state.marginSettings.isEmpty()
                 || state.keys.values().stream()
                         .anyMatch(key -> ScopesDecoder.risk(key.scopes()) || ScopesDecoder.manage(key.scopes()))) {
             return RulesVersion.V5;

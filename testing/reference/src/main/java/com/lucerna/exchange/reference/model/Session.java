@@ -41,11 +41,14 @@ final class Session {
 
     /** Runs cancel-on-disconnect for the orders up to {@code lastOrderId}. */
     void cancelOrders(long lastOrderId) {
-        for (Order order : key.account().openOrders.headMap(lastOrderId, true).values()) {
+        for (Order order : key.account()
+                .findHeldOrders()
+                .filter(held -> held.id <= lastOrderId)
+                .toList()) {
             if (hasSessionScope) {
                 order.isInvalidatedBySession |= order.sessionId == id;
             } else if (!order.isVoided && (order.triggerKind == TriggerKind.NONE || !sparesStops)) {
-                key.account()
+                order.account
                         .getPosition(order.market)
                         .sparedOrderIds
                         .merge(order.side, sparesStops ? lastOrderId : 0, Math::max);

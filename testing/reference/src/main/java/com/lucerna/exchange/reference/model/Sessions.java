@@ -109,7 +109,8 @@ final class Sessions {
     }
 
     private void acceptLogin(int shardId, Session session, int subAccountId) {
-        Account account = state.ownership.getOwnerId(subAccountId) == session.key.account().id
+        Account account = subAccountId <= Limits.MAX_ACCOUNT_ID
+                        && state.ownership.getOwnerId(subAccountId) == session.key.account().id
                 ? state.getAccount(subAccountId)
                 : session.key.account();
         int ownerId = state.ownership.getOwnerId(account.id);

@@ -32,7 +32,7 @@ final class Timers {
             require(state.hasRoomForPosition(), ResultCode.LIMIT_EXCEEDED);
             if (state.hasMemoryPressure && state.hasRules(RulesVersion.V5) && marketId != 0) {
                 require(
-                        account.openOrders.values().stream().anyMatch(order -> order.market.id == marketId),
+                        account.findHeldOrders().anyMatch(order -> order.market.id == marketId),
                         ResultCode.LIMIT_EXCEEDED);
             }
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
@@ -20,6 +21,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
@@ -175,6 +177,10 @@ public final class Ledger {
     private void creditCash(long account, BalanceReason reason, long amount) {
         accounts.addCash(account, amount);
         events.emitBalanceEvent(account, 0, reason, amount);
+        recordCredit(account, amount);
+    }
+
+    private void recordCredit(long account, long amount) {
         fund.setClaim(account, accounts.getInsuranceClaim(account) - amount);
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0 || hold.isActive()) {
             state.requestRiskScan(ScanLevels.AT_RISK);
@@ -199,12 +205,9 @@ public final class Ledger {
 
     /** For solvency, a transfer is a withdrawal and a deposit. */
     public ResultCode transferCash(long source, long target, long amount) {
-        ResultCode code = checkDebit(source, amount);
+        ResultCode code = checkTransfer(source, target, amount);
         if (code != ResultCode.OK) {
             return code;
-        }
-        if (AccountRecord.CASH.get(target) > EngineLimits.BALANCE_LIMIT - amount) {
-            return ResultCode.LIMIT_EXCEEDED;
         }
         accounts.addCash(source, -amount);
         events.emitBalanceEvent(source, 0, BalanceReason.TRANSFER, -amount);
@@ -212,10 +215,42 @@ public final class Ledger {
         return ResultCode.OK;
     }
 
+    ResultCode checkTransfer(long source, long target, long amount) {
+        ResultCode code = checkDebit(source, amount);
+        return code == ResultCode.OK && AccountRecord.CASH.get(target) > EngineLimits.BALANCE_LIMIT - amount
+                ? ResultCode.LIMIT_EXCEEDED
+                : code;
+    }
+
+    /** Returns the most of {@code freeCash} that the other checks of a transfer allow. */
+    long limitTransfer(long source, long target, long freeCash) {
+        return checkDebitState(source) != ResultCode.OK
+                ? 0
+                : Math.max(
+                        0,
+                        Math.min(
+                                Math.min(freeCash, getVaultCash()),
+                                EngineLimits.BALANCE_LIMIT - AccountRecord.CASH.get(target)));
+    }
+
+    /** Moves a checked {@code amount} from the holder to the setting's isolated account, or a negative one back. */
+    void moveMargin(long setting, MarginReason reason, long amount) {
+        long holder = accounts.getAccount(MarginSettingRecord.ACCOUNT_ID.get(setting));
+        long isolated = state.marginSettings.getIsolatedAccount(setting);
+        accounts.addCash(holder, -amount);
+        accounts.addCash(isolated, amount);
+        events.emitMarginEvent(setting, reason, amount);
+        recordCredit(amount > 0 ? isolated : holder, Math.abs(amount));
+    }
+
     private ResultCode checkDebit(long account, long amount) {
-        if (amount <= 0) {
-            return ResultCode.INVALID_AMOUNT;
-        }
+        ResultCode code = amount <= 0 ? ResultCode.INVALID_AMOUNT : checkDebitState(account);
+        return code == ResultCode.OK && amount > Math.min(getVaultCash(), margin.computeWithdrawable(account))
+                ? ResultCode.INSUFFICIENT_FUNDS
+                : code;
+    }
+
+    private ResultCode checkDebitState(long account) {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
@@ -225,15 +260,11 @@ public final class Ledger {
                 return ResultCode.MARKET_MODE;
             }
         }
-        if (OutagePrices.hasOutdatedPosition(state, account)) {
-            return ResultCode.NO_MARK_PRICE;
-        }
-        long vaultCash =
-                GlobalRecord.DEPOSITED_TOTAL.get(state.global) - GlobalRecord.WITHDRAWN_TOTAL.get(state.global);
-        if (amount > Math.min(vaultCash, margin.computeWithdrawable(account))) {
-            return ResultCode.INSUFFICIENT_FUNDS;
-        }
-        return ResultCode.OK;
+        return OutagePrices.hasOutdatedPosition(state, account) ? ResultCode.NO_MARK_PRICE : ResultCode.OK;
+    }
+
+    private long getVaultCash() {
+        return GlobalRecord.DEPOSITED_TOTAL.get(state.global) - GlobalRecord.WITHDRAWN_TOTAL.get(state.global);
     }
 
     /** Updates what depends on a position's direction, after it opened, closed or flipped. */

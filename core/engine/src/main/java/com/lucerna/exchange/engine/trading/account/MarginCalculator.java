@@ -1,10 +1,14 @@
 package com.lucerna.exchange.engine.trading.account;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -119,14 +123,36 @@ public final class MarginCalculator {
                 return true;
             }
         }
-        return coversExactMargin(account, market, oldLots, newLots);
+        return coversExactMargin(account, position, market, oldLots, newLots);
     }
 
-    private boolean coversExactMargin(long account, Market market, long oldLots, long newLots) {
+    private boolean coversExactMargin(long account, long position, Market market, long oldLots, long newLots) {
         int markTicks = market.getMarkTicks();
-        long addedMargin = market.computeMargin(newLots, markTicks) - market.computeMargin(oldLots, markTicks);
+        long addedMargin = state.marginSettings.computeInitialMargin(position, market, newLots, markTicks)
+                - state.marginSettings.computeInitialMargin(position, market, oldLots, markTicks);
         evaluateAccount(account);
         return addedMargin == 0 || equity >= computeInitialMargin(account) + addedMargin;
+    }
+
+    /** Returns the exact equity of a holder with that of its isolated accounts. */
+    public long computeTotalEquity(int holderId) {
+        MarginSettings settings = state.marginSettings;
+        long totalEquity = 0;
+        for (long setting = settings.findFirstSetting(holderId);
+                setting != NO_RECORD;
+                setting = settings.findNextSetting(setting)) {
+            totalEquity += computeIsolatedEquity(setting);
+        }
+        evaluateAccount(accounts.getAccount(holderId));
+        return totalEquity + equity;
+    }
+
+    public long computeIsolatedEquity(long setting) {
+        if (!accounts.hasRecord(MarginSettingRecord.ISOLATED_ID.get(setting))) {
+            return 0;
+        }
+        evaluateAccount(state.marginSettings.getIsolatedAccount(setting));
+        return equity;
     }
 
     public boolean hasPositiveEquity(long account) {
@@ -266,13 +292,20 @@ public final class MarginCalculator {
 
     /** Evaluates the account, and returns its withdrawable amount. */
     public long computeWithdrawable(long account) {
+        return computeFreeCash(
+                account, Math.max(computeInitialMargin(account), Math.ceilDiv(computeGrossNotional(account), 10)), 0);
+    }
+
+    /** Evaluates the account, and returns the cash that it can lose while it keeps {@code minEquity}, {@code minCash}, its collateral and its held gain. */
+    long computeFreeCash(long account, long minEquity, long minCash) {
         evaluateAccount(account);
-        long retained = Math.max(computeInitialMargin(account), Math.ceilDiv(computeGrossNotional(account), 10));
+        long retained = minEquity;
         if (state.getRules().requiresNonLiveCollateral()) {
             retained = Math.max(retained, computeCollateral(account));
         }
         long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
-        return Math.max(0, Math.min(AccountRecord.CASH.get(account) - computeOwedFunding(account), freeEquity));
+        return Math.max(
+                0, Math.min(AccountRecord.CASH.get(account) - computeOwedFunding(account) - minCash, freeEquity));
     }
 
     /** Returns by how much the account's live positions are worth more at the mark, which traders can steer, than at the index. */

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Markets;
@@ -14,6 +15,7 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.account.IsolatedMargin;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -29,10 +31,17 @@ public final class EntryChecks {
     private final MarginCalculator margin;
     private final CommandResult result;
     private final StepBudget budget;
+    private final IsolatedMargin isolatedMargin;
     final MatchSimulator simulator;
     public final RiskChecks risk;
 
-    public EntryChecks(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
+    public EntryChecks(
+            ExchangeState state,
+            MarginCalculator margin,
+            CommandResult result,
+            StepBudget budget,
+            IsolatedMargin isolatedMargin) {
+        this.isolatedMargin = isolatedMargin;
         this.state = state;
         markets = state.markets;
         accounts = state.accounts;
@@ -70,8 +79,30 @@ public final class EntryChecks {
                 && wouldCross(market.getBook(Sides.getOpposite(side)), request.priceTicks)) {
             return ResultCode.POST_ONLY_WOULD_CROSS;
         }
+        return MarginSettings.isIsolated(request.accountId) && !isReduceOnly
+                ? checkFundsAfterTopUp(request, position, market)
+                : checkFunds(request, position, market);
+    }
+
+    private ResultCode checkFundsAfterTopUp(OrderRequest request, long position, Market market) {
+        long amount = isolatedMargin.beginTopUp(
+                position,
+                market,
+                request.getSide(),
+                request.priceTicks,
+                request.lots,
+                request.replacedPriceTicks,
+                request.replacedLots);
+        ResultCode code = checkFunds(request, position, market);
+        isolatedMargin.endTopUp(request.accountId, amount, code == ResultCode.OK);
+        return code;
+    }
+
+    /** The checks that depend on the account's cash. */
+    private ResultCode checkFunds(OrderRequest request, long position, Market market) {
+        int side = request.getSide();
         long account = accounts.getAccount(request.accountId);
-        if (!isReduceOnly
+        if (!request.hasAttribute(OrderRecord.REDUCE_ONLY)
                 && !margin.canAddOpenLots(account, position, market, side, request.lots - request.replacedLots)) {
             return ResultCode.INSUFFICIENT_MARGIN;
         }
@@ -117,6 +148,8 @@ public final class EntryChecks {
             return ResultCode.LIMIT_EXCEEDED;
         }
         return margin.hasPositiveEquity(accounts.getAccount(request.accountId))
+                        || margin.hasPositiveEquity(
+                                accounts.getAccount(state.marginSettings.getHolderId(request.accountId)))
                 ? ResultCode.OK
                 : ResultCode.INSUFFICIENT_MARGIN;
     }

@@ -61,7 +61,8 @@ public final class MassCancels {
         boolean exceedsMemory = state.hasMemoryPressure
                 && state.getRules().limitsPositionRecords()
                 && PositionRecord.MARKET_ID.get(position) != 0
-                && !PositionRecord.hasOpenOrders(position);
+                && !PositionRecord.hasOpenOrders(state.marginSettings.getTradingPosition(
+                        PositionRecord.ACCOUNT_ID.get(position), PositionRecord.MARKET_ID.get(position)));
         return !exceedsMemory && !state.isAtPositionLimit();
     }
 

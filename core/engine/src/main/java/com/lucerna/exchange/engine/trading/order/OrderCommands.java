@@ -95,7 +95,7 @@ public final class OrderCommands {
             return clientOrderId == NO_RECORD ? NO_RECORD : orders.findByClientId(accountId, clientOrderId);
         }
         long order = orders.orderById.findRecord(orderId);
-        return order != NO_RECORD && OrderRecord.ACCOUNT_ID.get(order) == accountId ? order : NO_RECORD;
+        return order != NO_RECORD && orders.getHolderId(order) == accountId ? order : NO_RECORD;
     }
 
     public ResultCode placeOrder(long session, int accountId, long message) {
@@ -195,7 +195,7 @@ public final class OrderCommands {
     }
 
     private boolean isAtPressureLimit(int accountId, Market market, int attributes) {
-        int positionLots = PositionRecord.LOTS.get(accounts.getPosition(accountId, market.id));
+        int positionLots = PositionRecord.LOTS.get(state.marginSettings.getTradingPosition(accountId, market.id));
         boolean canReduce = (attributes & OrderRecord.REDUCE_ONLY) != 0
                 && Sides.getReducibleLots(positionLots, OrderRecord.unpackSide(attributes)) > 0;
         return knownOrders.getPressureOrderCount(accountId)
@@ -212,10 +212,11 @@ public final class OrderCommands {
     private ResultCode checkAndAdmitOrder(
             long message, int accountId, Market market, int attributes, long clientOrderId) {
         ResultCode code = checkTerms(message, market, attributes);
+        int tradingId = state.marginSettings.getTradingId(accountId, market.id);
         if (code == ResultCode.OK) {
-            code = checkAccount(accountId, attributes);
+            code = checkAccount(accountId, tradingId, attributes);
         }
-        return code == ResultCode.OK ? admitOrder(message, accountId, market, attributes, clientOrderId) : code;
+        return code == ResultCode.OK ? admitOrder(message, tradingId, market, attributes, clientOrderId) : code;
     }
 
     public ResultCode cancelOrder(int accountId, long message) {
@@ -305,6 +306,7 @@ public final class OrderCommands {
         }
         int modeAttributes = market.hasMode(MarketMode.POST_ONLY) ? OrderRecord.POST_ONLY : 0;
         request.setTerms(OrderRecord.ACCOUNT_ID.get(order), attributes | modeAttributes, priceTicks, lots, oldLots);
+        request.replacedPriceTicks = oldPriceTicks;
         ResultCode code = entryChecks.checkEntry(request, position, market);
         if (code == ResultCode.OK) {
             removeAndSetTerms(order, market, priceTicks, lots);
@@ -357,8 +359,8 @@ public final class OrderCommands {
         return isValidTrigger ? ResultCode.OK : ResultCode.INVALID_TRIGGER;
     }
 
-    private ResultCode checkAccount(int accountId, int attributes) {
-        long account = accounts.getAccount(accountId);
+    private ResultCode checkAccount(int holderId, int tradingId, int attributes) {
+        long account = accounts.getAccount(tradingId);
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
@@ -368,7 +370,7 @@ public final class OrderCommands {
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
                 || knownOrders.isFull()
                 || ((attributes & OrderRecord.FROM_WEB_API) != 0
-                        && knownOrders.isFullOfWebOrders(accountId, maxOpenOrders))
+                        && knownOrders.isFullOfWebOrders(holderId, getMaxOpenOrders(accounts.getAccount(holderId))))
                 || counters.getFeeCash() > EngineLimits.BALANCE_LIMIT;
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }

@@ -77,17 +77,23 @@ public final class OrderRemover {
         }
     }
 
-    /** Voids the account's orders in one market, or in all for {@code marketId} 0, and returns their number. */
+    /** Voids a holder's orders, those of its isolated accounts included, in one market, or in all for {@code marketId} 0, and returns their number. */
     public long voidOrders(int accountId, int marketId, SideFilter sides, OrderReason reason, boolean sparesStops) {
-        long account = state.accounts.getAccount(accountId);
-        if (AccountRecord.OPEN_ORDER_COUNT.get(account) == 0) {
+        if (AccountRecord.OPEN_ORDER_COUNT.get(state.accounts.getAccount(accountId)) == 0
+                && !state.marginSettings.hasSettings(accountId)) {
             return 0;
         }
         if (marketId != 0) {
-            return voidPositionOrders(state.accounts.getPosition(accountId, marketId), sides, reason, sparesStops);
+            return voidPositionOrders(
+                    state.marginSettings.getTradingPosition(accountId, marketId), sides, reason, sparesStops);
         }
+        return voidListedPositions(
+                state.accounts.listHeldPositions(accountId, positionIndexes), sides, reason, sparesStops);
+    }
+
+    private long voidListedPositions(int positionCount, SideFilter sides, OrderReason reason, boolean sparesStops) {
         long orderCount = 0;
-        for (int i = 0, count = state.accounts.listPositions(account, positionIndexes); i < count; i++) {
+        for (int i = 0; i < positionCount; i++) {
             orderCount +=
                     voidPositionOrders(state.accounts.getPositionAt(positionIndexes[i]), sides, reason, sparesStops);
         }
@@ -104,8 +110,16 @@ public final class OrderRemover {
                 + (sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, sparesStops));
     }
 
+    /** Voids the orders that the account's own cash backs. */
     public void voidAllOrders(int accountId, OrderReason reason) {
-        voidOrders(accountId, 0, SideFilter.BOTH, reason, /* sparesStops= */ false);
+        long account = state.accounts.getAccount(accountId);
+        if (AccountRecord.OPEN_ORDER_COUNT.get(account) > 0) {
+            voidListedPositions(
+                    state.accounts.listPositions(account, positionIndexes),
+                    SideFilter.BOTH,
+                    reason,
+                    /* sparesStops= */ false);
+        }
     }
 
     public boolean hasDueRemovals() {

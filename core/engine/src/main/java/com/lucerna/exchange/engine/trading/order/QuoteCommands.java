@@ -61,6 +61,9 @@ public final class QuoteCommands {
         if (market == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
+        if (state.marginSettings.getTradingId(accountId, market.id) != accountId) {
+            return ResultCode.MARGIN_MODE;
+        }
         if (command.groupId() >= QuoteLimits.GROUP_COUNT || !tryLoadLevels(command)) {
             return ResultCode.INVALID_PARAMETER;
         }

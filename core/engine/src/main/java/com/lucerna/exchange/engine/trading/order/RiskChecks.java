@@ -113,7 +113,8 @@ public final class RiskChecks {
     private long sumGrossLots(long owner, Market market, int side) {
         long grossLots = 0;
         for (long member = owner; member != NO_RECORD; member = owners.findNextMember(member)) {
-            grossLots += getGrossLots(accounts.getPosition(MemberRecord.ACCOUNT_ID.get(member), market.id), side);
+            grossLots += getGrossLots(
+                    accounts.marginSettings.getTradingPosition(MemberRecord.ACCOUNT_ID.get(member), market.id), side);
         }
         return grossLots;
     }

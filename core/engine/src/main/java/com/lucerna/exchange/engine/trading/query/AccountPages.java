@@ -37,12 +37,12 @@ final class AccountPages {
         AccountsReplyEncoder encoder = reply.beginReply(accountsReply).nextAccountId(nextAccountId);
         AccountsReplyEncoder.AccountsEncoder accountRows = encoder.accountsCount(accounts.size());
         accounts.forEach(account -> {
-            margin.evaluateAccount(account);
+            int accountId = AccountRecord.ACCOUNT_ID.get(account);
             accountRows
                     .next()
-                    .accountId(AccountRecord.ACCOUNT_ID.get(account))
-                    .cash(AccountRecord.CASH.get(account))
-                    .equity(margin.equity)
+                    .accountId(accountId)
+                    .cash(state.accounts.getTotalCash(accountId))
+                    .equity(margin.computeTotalEquity(accountId))
                     .depositedTotal(AccountRecord.DEPOSITED_TOTAL.get(account))
                     .withdrawnTotal(AccountRecord.WITHDRAWN_TOTAL.get(account));
         });
@@ -51,7 +51,7 @@ final class AccountPages {
             int marketId = PositionRecord.MARKET_ID.get(position);
             positionRows
                     .next()
-                    .accountId(PositionRecord.ACCOUNT_ID.get(position))
+                    .accountId(state.marginSettings.getHolderId(PositionRecord.ACCOUNT_ID.get(position)))
                     .marketId(marketId)
                     .lots(PositionRecord.LOTS.get(position))
                     .cost(PositionRecord.COST.get(position))
@@ -66,7 +66,7 @@ final class AccountPages {
         positions.clear();
         IdSet ids = state.accounts.ids;
         for (int accountId = ids.findIdFrom(Math.clamp(minAccountId, 0, Limits.MAX_ACCOUNT_ID + 1));
-                accountId != IdSet.NO_ID && accountId <= maxAccountId;
+                accountId != IdSet.NO_ID && accountId <= Math.min(maxAccountId, Limits.MAX_ACCOUNT_ID);
                 accountId = ids.findIdFrom(accountId + 1)) {
             if (accounts.size() + positions.size() >= FULL_ROW_COUNT) {
                 return accountId;
@@ -74,7 +74,7 @@ final class AccountPages {
             long account = state.accounts.getAccount(accountId);
             accounts.add(account);
             for (Market market : accountMarkets.listMarkets(accountId)) {
-                long position = state.accounts.getPosition(accountId, market.id);
+                long position = state.marginSettings.getTradingPosition(accountId, market.id);
                 if (PositionRecord.LOTS.get(position) != 0) {
                     positions.add(position);
                 }

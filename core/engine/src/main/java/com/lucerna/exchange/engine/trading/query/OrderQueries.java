@@ -115,7 +115,7 @@ final class OrderQueries {
             int listKey = marketId << Byte.SIZE | (i % 2);
             if (listKey >= cursorListKey) {
                 collectRows(
-                        state.accounts.getPosition(accountId, marketId),
+                        state.marginSettings.getTradingPosition(accountId, marketId),
                         i % 2,
                         listKey == cursorListKey ? cursorOrderId : 0,
                         rowLimit);
@@ -135,8 +135,8 @@ final class OrderQueries {
         int listCount = 0;
         int orderCount = 0;
         for (int i = 0; i < 2 * markets.length && orderCount < rowLimit; i++) {
-            long sideBlock =
-                    PositionRecord.getSideBlock(state.accounts.getPosition(accountId, markets[i / 2].id), i % 2);
+            long sideBlock = PositionRecord.getSideBlock(
+                    state.marginSettings.getTradingPosition(accountId, markets[i / 2].id), i % 2);
             if (markets[i / 2].id > cursorMarketId && PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock) > 0) {
                 orderCount += PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock);
                 rowOrders[listCount++] = PositionRecord.ORDERS.findFirst(orders.getAddress(), sideBlock);

@@ -87,7 +87,7 @@ final class OwnerQueries {
                     .accountId(MemberRecord.ACCOUNT_ID.get(member))
                     .putName(MemberRecord.NAME.get(member), 0)
                     .createTimeMs(MemberRecord.CREATE_TIME_MS.get(member))
-                    .cash(state.accounts.getCash(MemberRecord.ACCOUNT_ID.get(member)));
+                    .cash(state.accounts.getTotalCash(MemberRecord.ACCOUNT_ID.get(member)));
         }
     }
 

@@ -1,9 +1,12 @@
 package com.lucerna.exchange.engine.trading.query;
 
+import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -18,6 +21,8 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The queries about one account, the markets and the exchange. */
@@ -50,7 +55,7 @@ final class SummaryQueries {
         int shownCount = 0;
         int openOrderCount = 0;
         for (Market market : markets) {
-            long position = accounts.getPosition(accountId, market.id);
+            long position = state.marginSettings.getTradingPosition(accountId, market.id);
             openOrderCount += state.openOrders.countUncancelledOrders(position, Sides.BUY)
                     + state.openOrders.countUncancelledOrders(position, Sides.SELL);
             long usedLots = PositionRecord.LOTS.get(position)
@@ -60,13 +65,13 @@ final class SummaryQueries {
             shownPositions[shownCount] = position;
             shownCount += usedLots == 0 ? 0 : 1;
         }
-        margin.evaluateAccount(account);
+        long totalEquity = margin.computeTotalEquity(accountId);
         long initialMargin = margin.computeInitialMargin(account);
         AccountReplyEncoder encoder = reply.beginReply(accountReply)
                 .accountId(accountId)
                 .sequence(AccountRecord.SEQUENCE.get(account))
-                .cash(AccountRecord.CASH.get(account))
-                .equity(margin.equity)
+                .cash(accounts.getTotalCash(accountId))
+                .equity(totalEquity)
                 .initialMargin(initialMargin)
                 .maintenanceMargin(margin.maintenanceMargin)
                 .withdrawable(margin.computeWithdrawable(account))
@@ -85,7 +90,36 @@ final class SummaryQueries {
                     .openBuyLots(PositionRecord.getOpenLots(position, Sides.BUY))
                     .openSellLots(PositionRecord.getOpenLots(position, Sides.SELL));
         }
+        writeMargins(encoder, accountId);
         return encoder;
+    }
+
+    private void writeMargins(AccountReplyEncoder encoder, int accountId) {
+        MarginSettings settings = state.marginSettings;
+        List<Long> shownSettings = new ArrayList<>();
+        for (long setting = settings.findFirstSetting(accountId);
+                setting != Table.NO_RECORD;
+                setting = settings.findNextSetting(setting)) {
+            if (MarginSettingRecord.LEVERAGE.get(setting) != 0
+                    || MarginSettingRecord.IS_ISOLATED.get(setting) != 0
+                    || AccountRecord.CASH.get(settings.getIsolatedAccount(setting)) != 0) {
+                shownSettings.add(setting);
+            }
+        }
+        shownSettings.sort((first, second) ->
+                MarginSettingRecord.MARKET_ID.get(first) - MarginSettingRecord.MARKET_ID.get(second));
+        AccountReplyEncoder.MarginsEncoder rows = encoder.marginsCount(shownSettings.size());
+        for (long setting : shownSettings) {
+            long isolated = settings.getIsolatedAccount(setting);
+            long cash = AccountRecord.CASH.get(isolated);
+            rows.next()
+                    .marketId(MarginSettingRecord.MARKET_ID.get(setting))
+                    .marginMode(MarginSettingRecord.getMode(setting))
+                    .leverage(MarginSettingRecord.LEVERAGE.get(setting))
+                    .cash(cash)
+                    .equity(margin.computeIsolatedEquity(setting))
+                    .withdrawable(AccountRecord.EXISTS.get(isolated) == 0 ? 0 : margin.computeWithdrawable(isolated));
+        }
     }
 
     MessageEncoderFlyweight describeMarkets(int marketId) {

@@ -12,6 +12,8 @@ import com.lucerna.exchange.engine.state.ClientOrderIds;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
@@ -30,6 +32,9 @@ import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.FundingEventEncoder;
+import com.lucerna.exchange.protocol.sbe.MarginEventEncoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -57,6 +62,12 @@ public final class EventWriter {
     private static final int ORDER_EVENT_HEADER = MessageWriter.getHeader(OrderEventEncoder.TEMPLATE_ID);
     private static final int FILL_EVENT_HEADER = MessageWriter.getHeader(FillEventEncoder.TEMPLATE_ID);
 
+    /** A fill of an account without margin settings has the layout of the first version. */
+    private static final int SHORT_FILL_HEADER =
+            MessageWriter.getEarlierHeader(FillEventEncoder.TEMPLATE_ID, MessageVersions.FIRST);
+
+    private static final int SHORT_FILL_LENGTH = FillEventEncoder.isolatedCashEncodingOffset();
+
     private final ExchangeState state;
     private final ExecutionCounters counters;
     private final long global;
@@ -65,6 +76,8 @@ public final class EventWriter {
     private final long flushAddress;
     private final UnsafeBuffer buffer;
     private final Table accountTable;
+    private final MarginSettings settings;
+    private final MarginEventEncoder marginEvent = new MarginEventEncoder();
     private final PriceEventEncoder priceEvent = new PriceEventEncoder();
     private final FundingEventEncoder fundingEvent = new FundingEventEncoder();
     private final BalanceEventEncoder balanceEvent = new BalanceEventEncoder();
@@ -85,6 +98,7 @@ public final class EventWriter {
         this.state = state;
         global = state.global;
         accountTable = state.accounts.table;
+        settings = state.marginSettings;
         accountsAddress = accountTable.getAddress();
         bufferAddress = state.store.createRegion("output buffer", BUFFER_BYTES).appendBytes(BUFFER_BYTES);
         flushAddress = bufferAddress + FLUSH_THRESHOLD_BYTES;
@@ -184,7 +198,7 @@ public final class EventWriter {
             state.lastOrderEvents.recordUpdate(order, status);
         }
         long extension = state.knownOrders.getExtension(order);
-        int accountId = OrderRecord.ACCOUNT_ID.get(order);
+        int accountId = settings.recordChange(OrderRecord.ACCOUNT_ID.get(order));
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
         int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
@@ -228,11 +242,15 @@ public final class EventWriter {
 
     public void emitFillEvent(
             Trade trade, long position, int side, FillKind kind, long orderId, long fee, long realizedPnl) {
-        int accountId = PositionRecord.ACCOUNT_ID.get(position);
+        int accountId = settings.recordChange(PositionRecord.ACCOUNT_ID.get(position));
+        boolean hasSettings = settings.hasSettings(accountId);
         long account = AccountState.getAccount(accountsAddress, accountId);
         long sequence = takeAccountSequence(account);
-        long block =
-                appendMessage(FILL_EVENT_HEADER, FillEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_ACCOUNT, accountId);
+        long block = appendMessage(
+                hasSettings ? FILL_EVENT_HEADER : SHORT_FILL_HEADER,
+                hasSettings ? FillEventEncoder.BLOCK_LENGTH : SHORT_FILL_LENGTH,
+                OutputRecord.ROUTE_ACCOUNT,
+                accountId);
 
         putLong(block + FillEventEncoder.sequenceEncodingOffset(), sequence);
         putInt(block + FillEventEncoder.accountIdEncodingOffset(), accountId);
@@ -249,15 +267,51 @@ public final class EventWriter {
         putLong(block + FillEventEncoder.positionCostEncodingOffset(), PositionRecord.COST.get(position));
         putLong(block + FillEventEncoder.cashEncodingOffset(), AccountRecord.CASH.get(account));
         putLong(block + FillEventEncoder.timeMsEncodingOffset(), GlobalRecord.TIME_MS.get(global));
+        if (hasSettings) {
+            writeFillMargin(block, accountId, PositionRecord.ACCOUNT_ID.get(position));
+        }
+    }
+
+    private void writeFillMargin(long block, int holderId, int tradingId) {
+        boolean isIsolated = tradingId != holderId;
+        putLong(block + FillEventEncoder.cashEncodingOffset(), state.accounts.getTotalCash(holderId));
+        putLong(block + FillEventEncoder.isolatedCashEncodingOffset(), settings.getIsolatedCash(holderId));
+        putLong(
+                block + FillEventEncoder.positionCashEncodingOffset(),
+                isIsolated ? state.accounts.getCash(tradingId) : 0);
+        putByte(
+                block + FillEventEncoder.marginModeEncodingOffset(),
+                (isIsolated ? MarginMode.ISOLATED : MarginMode.CROSS).value());
+    }
+
+    public void emitMarginEvent(long setting, MarginReason reason, long amount) {
+        int holderId = MarginSettingRecord.ACCOUNT_ID.get(setting);
+        int marketId = MarginSettingRecord.MARKET_ID.get(setting);
+        long position = settings.getTradingPosition(holderId, marketId);
+        beginMessage(marginEvent, OutputRecord.ROUTE_ACCOUNT, holderId)
+                .sequence(takeAccountSequence(state.accounts.getAccount(holderId)))
+                .marketId(marketId)
+                .reason(reason)
+                .marginMode(MarginSettingRecord.getMode(setting))
+                .leverage(MarginSettingRecord.LEVERAGE.get(setting))
+                .amount(amount)
+                .positionLots(PositionRecord.LOTS.get(position))
+                .positionCost(PositionRecord.COST.get(position))
+                .cash(state.accounts.getTotalCash(holderId))
+                .isolatedCash(settings.getIsolatedCash(holderId))
+                .positionCash(AccountRecord.CASH.get(settings.getIsolatedAccount(setting)))
+                .timeMs(GlobalRecord.TIME_MS.get(global));
     }
 
     public void emitBalanceEvent(long account, int marketId, BalanceReason reason, long amount) {
-        beginMessage(balanceEvent, OutputRecord.ROUTE_ACCOUNT, AccountRecord.ACCOUNT_ID.get(account))
-                .sequence(takeAccountSequence(account))
+        int holderId = settings.getHolderId(AccountRecord.ACCOUNT_ID.get(account));
+        beginMessage(balanceEvent, OutputRecord.ROUTE_ACCOUNT, holderId)
+                .sequence(takeAccountSequence(state.accounts.getAccount(holderId)))
                 .marketId(marketId)
                 .reason(reason)
                 .amount(amount)
-                .cash(AccountRecord.CASH.get(account))
+                .cash(state.accounts.getTotalCash(holderId))
+                .isolatedCash(settings.getIsolatedCash(holderId))
                 .timeMs(GlobalRecord.TIME_MS.get(global));
     }
 

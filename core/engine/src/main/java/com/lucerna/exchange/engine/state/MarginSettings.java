@@ -1,0 +1,186 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.HashIndex;
+import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+
+/**
+ * The chosen leverages and margin modes. An isolated position, its orders and its cash belong to an <b>isolated account</b>, which
+ * margin, funding, liquidation and haircuts treat like any other. Its id is above all that an input can name. Its events, client
+ * order ids, fee tier and risk controls are those of its <b>holder</b>, the account that chose the mode.
+ */
+public final class MarginSettings {
+    public final Table table;
+
+    /** The isolated accounts that have had an order event or a fill since the last release. It is empty between commands. */
+    public final IdSet changedIds;
+
+    /** The isolated accounts with {@link MarginSettingRecord#IS_RELEASE_DEFERRED}. */
+    public final IdSet deferredIds;
+
+    private final AccountState accounts;
+    private final IdSet holderIds;
+    private final HashIndex settingByKey;
+    private final long hashSeed;
+    private boolean isEmpty = true;
+
+    MarginSettings(Store store, AccountState accounts) {
+        this.accounts = accounts;
+        table = new Table(store, MarginSettingRecord.LAYOUT, EngineLimits.MAX_MARGIN_SETTINGS);
+        changedIds = new IdSet(store, "changed isolated ids", EngineLimits.MAX_ISOLATED_ID);
+        deferredIds = new IdSet(store, "deferred isolated ids", EngineLimits.MAX_ISOLATED_ID);
+        holderIds = new IdSet(store, "holder ids", EngineLimits.MAX_ID);
+        settingByKey = new HashIndex(store, "margin setting index", EngineLimits.MAX_MARGIN_SETTINGS);
+        hashSeed = store.getHashSeed();
+    }
+
+    public static boolean isIsolated(int accountId) {
+        return accountId > EngineLimits.MAX_ID;
+    }
+
+    public boolean isEmpty() {
+        return isEmpty;
+    }
+
+    public boolean isFull() {
+        return table.getRecordCount() >= EngineLimits.MAX_MARGIN_SETTINGS;
+    }
+
+    /** Returns whether the account has a setting or is isolated. */
+    public boolean hasSettings(int accountId) {
+        return !isEmpty && (isIsolated(accountId) || holderIds.containsId(accountId));
+    }
+
+    /** Returns the holder of an isolated account, and any other id unchanged. */
+    public int getHolderId(int accountId) {
+        return isIsolated(accountId) ? MarginSettingRecord.ACCOUNT_ID.get(getIsolatedSetting(accountId)) : accountId;
+    }
+
+    /** Like {@link #getHolderId}, for an event after which an isolated account may need less margin. */
+    public int recordChange(int accountId) {
+        if (isIsolated(accountId)) {
+            changedIds.addId(accountId);
+        }
+        return getHolderId(accountId);
+    }
+
+    /** Returns the account that has the holder's position and orders in a market. */
+    public int getTradingId(int holderId, int marketId) {
+        if (!hasSettings(holderId)) {
+            return holderId;
+        }
+        long setting = getSetting(holderId, marketId);
+        return MarginSettingRecord.IS_ISOLATED.get(setting) == 0
+                ? holderId
+                : MarginSettingRecord.ISOLATED_ID.get(setting);
+    }
+
+    /** Returns the position of {@link #getTradingId} to read. */
+    public long getTradingPosition(int holderId, int marketId) {
+        return accounts.getPosition(getTradingId(holderId, marketId), marketId);
+    }
+
+    public long getIsolatedSetting(int isolatedId) {
+        return table.getRecord(isolatedId - EngineLimits.MAX_ID);
+    }
+
+    /** Returns the isolated account of a setting, which is a zero record if the mode has never been isolated. */
+    public long getIsolatedAccount(long setting) {
+        return accounts.getAccount(MarginSettingRecord.ISOLATED_ID.get(setting));
+    }
+
+    /** Returns the setting to read, which is the all-zero record if the holder has none in the market. */
+    public long getSetting(int holderId, int marketId) {
+        int hash = computeHash(holderId, marketId);
+        for (long slot = settingByKey.findFirstSlot(hash);
+                slot != HashIndex.NO_SLOT;
+                slot = settingByKey.findNextSlot(slot, hash)) {
+            long setting = table.getRecord(HashIndex.getValue(slot));
+            if (MarginSettingRecord.ACCOUNT_ID.get(setting) == holderId
+                    && MarginSettingRecord.MARKET_ID.get(setting) == marketId) {
+                return setting;
+            }
+        }
+        return table.getRecord(NO_INDEX);
+    }
+
+    /** Returns the writable setting of an existing holder, and creates it if needed. */
+    public long claimSetting(int holderId, int marketId) {
+        long setting = getSetting(holderId, marketId);
+        if (table.getIndex(setting) != NO_INDEX) {
+            table.prepareWrite(setting);
+            return setting;
+        }
+        setting = table.allocateRecord();
+        long extension = accounts.claimExtension(holderId);
+        MarginSettingRecord.ISOLATED_ID.set(setting, EngineLimits.MAX_ID + table.getIndex(setting));
+        MarginSettingRecord.ACCOUNT_ID.set(setting, holderId);
+        MarginSettingRecord.MARKET_ID.set(setting, marketId);
+        MarginSettingRecord.NEXT.set(setting, AccountExtensionRecord.FIRST_MARGIN_SETTING.get(extension));
+        AccountExtensionRecord.FIRST_MARGIN_SETTING.set(extension, table.getIndex(setting));
+        settingByKey.addEntry(computeHash(holderId, marketId), table.getIndex(setting));
+        holderIds.addId(holderId);
+        isEmpty = false;
+        return setting;
+    }
+
+    /** Returns one of the holder's settings, or no record. */
+    public long findFirstSetting(int holderId) {
+        return hasSettings(holderId)
+                ? table.findRecord(AccountExtensionRecord.FIRST_MARGIN_SETTING.get(accounts.getExtension(holderId)))
+                : NO_RECORD;
+    }
+
+    public long findNextSetting(long setting) {
+        return table.findRecord(MarginSettingRecord.NEXT.get(setting));
+    }
+
+    public void setReleaseDeferred(long setting, boolean isDeferred) {
+        table.prepareWrite(setting);
+        MarginSettingRecord.IS_RELEASE_DEFERRED.set(setting, isDeferred ? 1 : 0);
+        if (isDeferred) {
+            deferredIds.addId(MarginSettingRecord.ISOLATED_ID.get(setting));
+        } else {
+            deferredIds.removeId(MarginSettingRecord.ISOLATED_ID.get(setting));
+        }
+    }
+
+    /** Returns the cash of all isolated accounts of the holder. */
+    public long getIsolatedCash(int holderId) {
+        return hasSettings(holderId) ? AccountExtensionRecord.ISOLATED_CASH.get(accounts.getExtension(holderId)) : 0;
+    }
+
+    /** Must accompany each change of an isolated account's cash. */
+    public void addIsolatedCash(int isolatedId, long amount) {
+        AccountExtensionRecord.ISOLATED_CASH.add(accounts.getExtension(getHolderId(isolatedId)), amount);
+    }
+
+    /** Returns the initial margin of {@code lots >= 0} of the position at a mark. It never falls as either rises. */
+    public long computeInitialMargin(long position, Market market, long lots, int markTicks) {
+        int accountId = PositionRecord.ACCOUNT_ID.get(position);
+        return hasSettings(accountId)
+                ? computeInitialMargin(market, market.getNotional(lots, markTicks), getLeverage(accountId, market.id))
+                : market.computeMargin(lots, markTicks);
+    }
+
+    public static long computeInitialMargin(Market market, long notional, int leverage) {
+        return Math.max(market.computeNotionalMargin(notional), leverage == 0 ? 0 : Math.ceilDiv(notional, leverage));
+    }
+
+    private int getLeverage(int accountId, int marketId) {
+        return MarginSettingRecord.LEVERAGE.get(
+                isIsolated(accountId) ? getIsolatedSetting(accountId) : getSetting(accountId, marketId));
+    }
+
+    private int computeHash(int holderId, int marketId) {
+        return (int) HashIndex.mixKey(hashSeed, PositionRecord.computeSortKey(holderId, marketId));
+    }
+
+    long getLiveBytes() {
+        return table.getLiveBytes() + settingByKey.getLiveBytes();
+    }
+}

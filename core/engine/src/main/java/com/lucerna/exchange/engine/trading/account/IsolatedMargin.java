@@ -1,0 +1,185 @@
+package com.lucerna.exchange.engine.trading.account;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.AccountState;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
+
+/**
+ * Moves cash to an isolated account before an order needs it, and back once neither an order nor the position does. For solvency
+ * each move is a transfer, so held gains stay where they are, and a holder never pays the deficit of its isolated account.
+ */
+public final class IsolatedMargin {
+    private static final int DEFERRED_RELEASES_PER_BATCH = 256;
+
+    private final ExchangeState state;
+    private final AccountState accounts;
+    private final MarginSettings settings;
+    private final MarginCalculator margin;
+    private final GainHold hold;
+    private final Ledger ledger;
+
+    // The sums over the orders of one isolated account.
+    private final long[] orderNotionals = new long[2];
+    private long fillCosts;
+
+    public IsolatedMargin(ExchangeState state, MarginCalculator margin, GainHold hold, Ledger ledger) {
+        this.state = state;
+        this.margin = margin;
+        this.hold = hold;
+        this.ledger = ledger;
+        accounts = state.accounts;
+        settings = state.marginSettings;
+    }
+
+    /**
+     * Adds to an isolated position's account what the holder can provide for an order that is not reduce-only, and returns that amount.
+     * {@link #endTopUp} must follow the order's checks.
+     *
+     * @param replacedLots the remainder at {@code replacedTicks} of the order that an amend replaces, or 0
+     */
+    public long beginTopUp(
+            long position, Market market, int side, int priceTicks, int lots, int replacedTicks, int replacedLots) {
+        int isolatedId = PositionRecord.ACCOUNT_ID.get(position);
+        long account = accounts.getAccount(isolatedId);
+        int addedLots = lots - replacedLots;
+        margin.evaluateAccount(account);
+        long equity = margin.equity;
+        if (equity < margin.maintenanceMargin
+                || PositionRecord.getOpenLots(position, side) + addedLots
+                        <= Sides.getReducibleLots(PositionRecord.LOTS.get(position), side)) {
+            return 0;
+        }
+        sumOrders(position, market);
+        addOrder(market, side, priceTicks, lots, 1);
+        addOrder(market, side, replacedTicks, replacedLots, -1);
+        long setting = settings.getIsolatedSetting(isolatedId);
+        long shortfall = Math.max(
+                computeRequiredCash(setting, position, market) - AccountRecord.CASH.get(account),
+                computeRequiredEquity(position, market, PositionRecord.getExposureLots(position, side, addedLots))
+                        - equity);
+        if (shortfall <= 0) {
+            return 0;
+        }
+        long holder = accounts.getAccount(settings.getHolderId(isolatedId));
+        long amount = ledger.limitTransfer(holder, account, Math.min(shortfall, margin.computeWithdrawable(holder)));
+        accounts.addCashKeepingScanLevel(account, amount);
+        return amount;
+    }
+
+    /** Takes back the result of {@link #beginTopUp}, and moves it for good if the order has passed its checks. */
+    public void endTopUp(int isolatedId, long amount, boolean isAccepted) {
+        if (amount > 0) {
+            accounts.addCashKeepingScanLevel(accounts.getAccount(isolatedId), -amount);
+            if (isAccepted) {
+                ledger.moveMargin(settings.getIsolatedSetting(isolatedId), MarginReason.AUTOMATIC, amount);
+            }
+        }
+    }
+
+    /** Must follow each command. */
+    public void releaseChangedAccounts() {
+        if (settings.isEmpty()) {
+            return;
+        }
+        for (int isolatedId; (isolatedId = settings.changedIds.findIdFrom(0)) != IdSet.NO_ID; ) {
+            settings.changedIds.removeId(isolatedId);
+            releaseCash(isolatedId);
+        }
+    }
+
+    /** Must follow the last event of each batch that can change an order or a position. */
+    public void releaseDueAccounts() {
+        releaseChangedAccounts();
+        for (int count = 0; count < DEFERRED_RELEASES_PER_BATCH && hasDueReleases(); count++) {
+            releaseCash(settings.deferredIds.findIdFrom(0));
+        }
+    }
+
+    public boolean hasDueReleases() {
+        return !settings.isEmpty() && !hold.isActive() && settings.deferredIds.findIdFrom(0) != IdSet.NO_ID;
+    }
+
+    private void releaseCash(int isolatedId) {
+        long setting = settings.getIsolatedSetting(isolatedId);
+        long account = accounts.getAccount(isolatedId);
+        Market market = state.markets.getMarket(MarginSettingRecord.MARKET_ID.get(setting));
+        long position = accounts.getPosition(isolatedId, market.id);
+        if (PositionRecord.LOTS.get(position) == 0) {
+            settings.table.prepareWrite(setting);
+            MarginSettingRecord.ADDED_MARGIN.set(setting, 0);
+        }
+        sumOrders(position, market);
+        long freeCash = margin.computeFreeCash(
+                account,
+                computeRequiredEquity(position, market, PositionRecord.getExposureLots(position, Sides.BUY, 0)),
+                computeRequiredCash(setting, position, market));
+        long amount = ledger.limitTransfer(account, accounts.getAccount(settings.getHolderId(isolatedId)), freeCash);
+        if (amount > 0) {
+            ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
+        }
+        settings.setReleaseDeferred(setting, hold.isActive() && AccountRecord.CASH.get(account) > 0);
+    }
+
+    /** Values the position at its cost. Orders get half the tiers' margin as slack, so that they still pass the fill check after the mark has passed their price. */
+    private long computeRequiredCash(long setting, long position, Market market) {
+        long maxMargin = 0;
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            long notional = Sides.getSign(side) * PositionRecord.COST.get(position) + orderNotionals[side];
+            if (notional > 0) {
+                maxMargin = Math.max(
+                        maxMargin,
+                        Math.max(
+                                MarginSettings.computeInitialMargin(
+                                        market, notional, MarginSettingRecord.LEVERAGE.get(setting)),
+                                market.computeNotionalMargin(notional)
+                                        + market.computeNotionalMargin(orderNotionals[side]) / 2));
+            }
+        }
+        return maxMargin + fillCosts + MarginSettingRecord.ADDED_MARGIN.get(setting);
+    }
+
+    private long computeRequiredEquity(long position, Market market, long exposureLots) {
+        return settings.computeInitialMargin(position, market, exposureLots, market.getMarkTicks()) + fillCosts;
+    }
+
+    /** Sums the orders that count as open lots. */
+    private void sumOrders(long position, Market market) {
+        long ordersAddress = state.knownOrders.table.getAddress();
+        fillCosts = 0;
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            orderNotionals[side] = 0;
+            long order = PositionRecord.ORDERS.findFirst(ordersAddress, PositionRecord.getSideBlock(position, side));
+            for (; order != NO_RECORD; order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
+                if (OrderRecord.isResting(order)
+                        && !OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)
+                        && !state.openOrders.isVoided(order)) {
+                    addOrder(market, side, OrderRecord.PRICE_TICKS.get(order), OrderRecord.getRemainingLots(order), 1);
+                }
+            }
+        }
+    }
+
+    /** An order's fills cost at most their loss against the mark and the higher fee, which each of at most one fill per lot rounds up. */
+    private void addOrder(Market market, int side, int priceTicks, int lots, int factor) {
+        int markTicks = market.getMarkTicks();
+        long notional = market.getNotional(lots, Math.max(priceTicks, markTicks));
+        int feePpm =
+                Math.max(MarketRecord.MAKER_FEE_PPM.get(market.record), MarketRecord.TAKER_FEE_PPM.get(market.record));
+        long fee = feePpm == 0 ? 0 : Arithmetic.scalePpmUp(notional, feePpm) + lots;
+        orderNotionals[side] += factor * notional;
+        fillCosts +=
+                factor * (fee + market.getNotional(lots, Math.max(0, Sides.getSign(side) * (priceTicks - markTicks))));
+    }
+}

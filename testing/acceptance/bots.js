@@ -1,0 +1,119 @@
+// The calls of freqtrade's default configuration and of Hummingbot's connector, in a market of their own. ccxt-scenarios.js runs the steps.
+import assert from "node:assert/strict";
+import { waitUntil } from "./deployment.js";
+
+const SYMBOL = "ETH/USDT:USDT";
+const symbol = "ETHUSDT";
+const hasCode = (code) => (error) => error.message.includes(`"code":${code}`);
+
+export class Bots {
+  constructor(deployment, oracle, connectClient) {
+    this.deployment = deployment;
+    this.oracle = oracle;
+    this.connectClient = connectClient;
+  }
+
+  async listMarket() {
+    const parameters = ["--tick=0.01", "--lot=0.001", "index_timeout_ms=0", "max_basis_ppm=0", "funding_interval_ms=0"];
+    await this.deployment.run("admin", "set-market", symbol, "--tier=0=50", ...parameters);
+    await this.reportPrice(100);
+    [this.maker, this.freqtrade, this.hummingbot] = await Promise.all([
+      this.fundTrader(await this.deployment.createAccount("read,trade"), 100_000),
+      this.fundTrader((this.freqtradeKey = await this.deployment.createAccount("read,trade")), 1_000),
+      this.fundTrader(await this.deployment.createAccount("read,trade"), 1_000),
+    ]);
+  }
+
+  async fundTrader(key, amount) {
+    await this.deployment.run("wallet", "--account", key.account, "--fund", amount);
+    await this.deployment.run("deposit", "--account", key.account, "--amount", amount);
+    const client = await this.connectClient(key, 0);
+    await waitUntil("the deposit is credited", async () => (await client.fetchBalance()).USDT.total === amount);
+    return client;
+  }
+
+  reportPrice(price) {
+    return this.deployment.run("price", symbol, price, "--key", this.oracle.key);
+  }
+
+  async trade(client, side, amount, price, options = {}) {
+    await this.maker.createOrder(SYMBOL, "limit", side === "buy" ? "sell" : "buy", amount, price);
+    assert.equal((await client.createOrder(SYMBOL, "limit", side, amount, price, options)).filled, amount);
+  }
+
+  async runFreqtrade() {
+    const bot = this.freqtrade;
+    assert.equal((await bot.fapiPrivateGetPositionSideDual()).dualSidePosition, false);
+    assert.equal((await bot.fapiPrivateGetMultiAssetsMargin()).multiAssetsMargin, false);
+    assert.ok((await bot.fetchLeverageTiers([SYMBOL]))[SYMBOL][0].maxLeverage >= 20);
+    for (let count = 0; count < 2; count++) {
+      await bot.setMarginMode("isolated", SYMBOL);
+      await bot.setLeverage(1, SYMBOL);
+    }
+    await this.trade(bot, "buy", 9, 100, { timeInForce: "GTC" });
+    const [position] = await bot.fetchPositions([SYMBOL]);
+    assert.deepEqual(
+      [position.marginMode, position.contracts, position.collateral, position.initialMargin],
+      ["isolated", 9, 900, 900],
+    );
+    assert.deepEqual((await bot.fetchBalance()).USDT, { free: 99.55, used: 900, total: 999.55 });
+    const stop = await bot.createOrder(SYMBOL, "stop", "sell", 9, 89.1, { stopPrice: 90, reduceOnly: true });
+    assert.equal((await bot.fetchOrder(stop.id, SYMBOL, { stop: true })).status, "open");
+    await bot.cancelOrder(stop.id, SYMBOL, { stop: true });
+    await this.trade(bot, "sell", 9, 100, { reduceOnly: true });
+    assert.deepEqual((await bot.fetchBalance()).USDT, { free: 999.1, used: 0, total: 999.1 });
+  }
+
+  async runHummingbot() {
+    const bot = this.hummingbot;
+    assert.equal(Number((await bot.fapiPrivatePostPositionSideDual({ dualSidePosition: false })).code), 200);
+    assert.equal(Number((await bot.fapiPrivatePostLeverage({ symbol, leverage: 20 })).leverage), 20);
+    await this.maker.createOrder(SYMBOL, "limit", "buy", 50, 100);
+    const entry = { symbol, side: "SELL", quantity: "50", type: "LIMIT", price: "100", timeInForce: "GTC" };
+    await bot.fapiPrivatePostOrder({ ...entry, newClientOrderId: "entry" });
+    const [position] = await bot.fapiPrivateV2GetPositionRisk({ symbol });
+    assert.deepEqual([position.positionAmt, position.leverage, position.marginType], ["-50.000", "20", "cross"]);
+    const [asset] = (await bot.fapiPrivateV2GetAccount()).assets;
+    assert.deepEqual([Number(asset.walletBalance), Number(asset.availableBalance)], [997.5, 747.5]);
+    await assert.rejects(bot.setLeverage(5, SYMBOL), hasCode(-2028));
+    await assert.rejects(bot.fapiPrivatePostMarginType({ symbol, marginType: "ISOLATED" }), hasCode(-4048));
+    // Its take-profit order rests, and its stop-loss is a market order that it sends itself.
+    const exit = { symbol, side: "BUY", quantity: "50", reduceOnly: "true" };
+    await bot.fapiPrivatePostOrder({ ...exit, type: "LIMIT", price: "98", timeInForce: "GTC" });
+    await this.maker.createOrder(SYMBOL, "limit", "sell", 50, 100);
+    await bot.fapiPrivatePostOrder({ ...exit, type: "MARKET" });
+    assert.deepEqual(await bot.fetchOpenOrders(SYMBOL), []);
+    assert.deepEqual((await bot.fetchBalance()).USDT, { free: 995, used: 0, total: 995 });
+  }
+
+  async openIsolatedPosition() {
+    const bot = this.freqtrade;
+    const options = ["--key", this.freqtradeKey.key];
+    await this.deployment.run("margin", "set-leverage", symbol, 3, ...options);
+    await this.trade(bot, "buy", 6, 100);
+    await assert.rejects(bot.setLeverage(2, SYMBOL), hasCode(-4161));
+    await assert.rejects(bot.addMargin(SYMBOL, 800), hasCode(-4050));
+    await assert.rejects(bot.reduceMargin(SYMBOL, 1), hasCode(-4051));
+    assert.equal((await bot.addMargin(SYMBOL, 30)).status, "ok");
+    await bot.reduceMargin(SYMBOL, 10);
+    assert.match(await this.deployment.run("account", ...options), /ETHUSDT +ISOLATED +3 +220\.0+ +220\.0+ +20\.0+/);
+  }
+
+  async checkGap() {
+    const bot = this.freqtrade;
+    await waitUntil("the bot is logged in", () => bot.fetchBalance().catch(() => false));
+    const setting = await bot.fetchLeverage(SYMBOL);
+    assert.deepEqual([setting.marginMode, setting.longLeverage], ["isolated", 3]);
+    assert.deepEqual(
+      (await bot.fetchMarginAdjustmentHistory(SYMBOL)).map(({ type, amount }) => `${type} ${amount}`),
+      ["add 30", "reduce 10"],
+    );
+    assert.deepEqual((await bot.fetchBalance()).USDT, { free: 778.8, used: 220, total: 998.8 });
+    await this.reportPrice(50);
+    await waitUntil("the deficit is paid", async () => (await bot.fetchBalance()).USDT.total === 778.8);
+    assert.deepEqual(await bot.fetchPositions([SYMBOL]), []);
+    assert.equal((await bot.fetchBalance()).USDT.free, 778.8);
+    const statement = await this.deployment.run("statement", "--key", this.freqtradeKey.key);
+    assert.match(statement, /,CLOSING,,,,778\.80+\s*$/);
+  }
+}

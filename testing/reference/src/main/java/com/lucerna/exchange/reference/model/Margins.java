@@ -1,0 +1,245 @@
+package com.lucerna.exchange.reference.model;
+
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarginReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The commands of leverage and isolated margin, and the automatic moves of isolated cash. */
+final class Margins {
+    /** The terms of an order that counts as open lots. */
+    private record OpenLots(Side side, long priceTicks, long lots) {}
+
+    private final ExchangeState state;
+    private final EventWriter events;
+    private final Ledger ledger;
+
+    Margins(ExchangeState state, EventWriter events, Ledger ledger) {
+        this.state = state;
+        this.events = events;
+        this.ledger = ledger;
+    }
+
+    Outcome setLeverage(Account holder, int marketId, int leverage) {
+        Market market = state.getMarket(marketId);
+        Rejection.checkField(
+                SetLeverageDecoder.leverageId(),
+                leverage == 0 || (leverage > 0 && Math.ceilDiv(1_000_000, leverage) >= market.getMinMarginPpm()));
+        int oldLeverage = holder.getLeverage(market);
+        if (leverage != oldLeverage) {
+            Account account = holder.getTradingAccount(market);
+            long cost = Math.abs(account.getPosition(market).cost);
+            if (!account.isIsolated()) {
+                long notional = market.computeNotional(
+                        market.markTicks,
+                        Math.max(
+                                account.computeExposureLots(market, Side.BUY),
+                                account.computeExposureLots(market, Side.SELL)));
+                long addedMargin = MarginSetting.computeInitialMargin(market, notional, leverage)
+                        - MarginSetting.computeInitialMargin(market, notional, oldLeverage);
+                require(
+                        addedMargin <= 0 || account.computeEquity() >= account.computeInitialMargin() + addedMargin,
+                        ResultCode.INSUFFICIENT_MARGIN);
+            } else if (computeRatePpm(market, leverage) > computeRatePpm(market, oldLeverage)) {
+                checkUnused(account, market);
+            }
+            MarginSetting setting = ensureSetting(holder, market);
+            setting.leverage = leverage;
+            if (account.isIsolated()) {
+                addMargin(
+                        setting,
+                        MarginSetting.computeInitialMargin(market, cost, oldLeverage)
+                                - MarginSetting.computeInitialMargin(market, cost, leverage));
+            }
+            events.emitMarginEvent(setting, MarginReason.SETTING, 0);
+        }
+        return Outcome.createFromCode(ResultCode.OK, 0);
+    }
+
+    private static long computeRatePpm(Market market, int leverage) {
+        return Math.max(market.getMinMarginPpm(), leverage == 0 ? 0 : Math.ceilDiv(1_000_000, leverage));
+    }
+
+    Outcome setMarginMode(Account holder, int marketId, MarginMode mode) {
+        Market market = state.getMarket(marketId);
+        Account account = holder.getTradingAccount(market);
+        if (account.isIsolated() != (mode == MarginMode.ISOLATED)) {
+            checkUnused(account, market);
+            MarginSetting setting = ensureSetting(holder, market);
+            setting.mode = mode;
+            setting.isolated.maxOpenOrders = Math.min(200, holder.maxOpenOrders);
+            state.accounts.put(setting.isolated.id, setting.isolated);
+            events.emitMarginEvent(setting, MarginReason.SETTING, 0);
+        }
+        return Outcome.createFromCode(ResultCode.OK, 0);
+    }
+
+    private static void checkUnused(Account account, Market market) {
+        require(account.getPosition(market).lots == 0, ResultCode.POSITION_OPEN);
+        require(
+                account.openOrders.values().stream().noneMatch(order -> order.market.id == market.id),
+                ResultCode.ORDERS_OPEN);
+    }
+
+    private MarginSetting ensureSetting(Account holder, Market market) {
+        return holder.marginSettings.computeIfAbsent(market.id, _ -> {
+            require(!state.hasMemoryPressure && state.marginSettings.size() < 1 << 25, ResultCode.LIMIT_EXCEEDED);
+            var isolated = new Account(Limits.MAX_ACCOUNT_ID + 1 + state.marginSettings.size(), holder);
+            isolated.scanLevel = ScanLevels.IDLE;
+            state.marginSettings.add(new MarginSetting(market, isolated));
+            return state.marginSettings.getLast();
+        });
+    }
+
+    Outcome adjustMargin(Account holder, int marketId, long amount) {
+        Market market = state.getMarket(marketId);
+        MarginSetting setting = holder.findSetting(market)
+                .filter(candidate -> state.accounts.containsKey(candidate.isolated.id))
+                .orElseThrow(() -> new Rejection(ResultCode.MARGIN_MODE));
+        if (amount > 0) {
+            require(setting.isolated.getPosition(market).lots != 0, ResultCode.MARGIN_MODE);
+            ledger.checkTransfer(holder, setting.isolated, amount);
+        } else {
+            ledger.checkTransfer(setting.isolated, holder, -amount);
+        }
+        addMargin(setting, amount);
+        ledger.moveMargin(setting, MarginReason.REQUESTED, amount);
+        return Outcome.createFromCode(ResultCode.OK, setting.isolated.cash);
+    }
+
+    private static void addMargin(MarginSetting setting, long amount) {
+        setting.addedMargin = Math.clamp(setting.addedMargin + amount, 0, ExchangeState.BALANCE_LIMIT);
+    }
+
+    /** Runs the checks of an order that will have {@code lots} left at {@code priceTicks}, with the cash that its holder moves if they pass. */
+    void runWithTopUp(Order order, long priceTicks, long lots, Runnable checks) {
+        long amount = order.account.isIsolated() && !order.isReduceOnly ? computeTopUp(order, priceTicks, lots) : 0;
+        order.account.cash += amount;
+        try {
+            checks.run();
+        } finally {
+            order.account.cash -= amount;
+        }
+        if (amount > 0) {
+            ledger.moveMargin(order.account.findSetting(order.market).orElseThrow(), MarginReason.AUTOMATIC, amount);
+        }
+    }
+
+    private long computeTopUp(Order order, long priceTicks, long lots) {
+        Account account = order.account;
+        MarginSetting setting = account.findSetting(order.market).orElseThrow();
+        List<OpenLots> orders = new ArrayList<>(listOpenLots(setting, order.id));
+        orders.add(new OpenLots(order.side, priceTicks, lots));
+        if (account.computeEquity() < account.computeMaintenanceMargin()
+                || computeExposureLots(setting, orders, order.side) <= 0) {
+            return 0;
+        }
+        long shortfall = Math.max(
+                computeRequiredCash(setting, orders) - account.cash,
+                computeRequiredEquity(setting, orders) - account.computeEquity());
+        return ledger.limitTransfer(
+                account.getHolder(),
+                account,
+                Math.min(shortfall, state.solvency.computeWithdrawable(account.getHolder())));
+    }
+
+    void releaseChangedAccounts() {
+        state.marginSettings.stream()
+                .filter(setting -> setting.isolated.hasChanged)
+                .forEach(this::releaseCash);
+    }
+
+    void releaseDueAccounts() {
+        releaseChangedAccounts();
+        findDueReleases().limit(256).forEach(this::releaseCash);
+    }
+
+    Stream<MarginSetting> findDueReleases() {
+        return state.marginSettings.stream().filter(setting -> setting.isReleaseDeferred && !state.solvency.isHolding);
+    }
+
+    private void releaseCash(MarginSetting setting) {
+        Account account = setting.isolated;
+        account.hasChanged = false;
+        setting.addedMargin = account.getNonzeroPositions().isEmpty() ? 0 : setting.addedMargin;
+        List<OpenLots> orders = listOpenLots(setting, 0);
+        long freeEquity = account.computeEquity()
+                - state.solvency.computeHeldGain(account)
+                - Math.max(computeRequiredEquity(setting, orders), account.computeCollateral(state.steadyMs));
+        long freeCash = account.cash - account.computeOwedFunding() - computeRequiredCash(setting, orders);
+        long amount = ledger.limitTransfer(account, account.getHolder(), Math.min(freeCash, freeEquity));
+        if (amount > 0) {
+            ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
+        }
+        setting.isReleaseDeferred = state.solvency.isHolding && account.cash > 0;
+    }
+
+    private static List<OpenLots> listOpenLots(MarginSetting setting, long omittedOrderId) {
+        return setting.isolated
+                .findRestingOrders(setting.market)
+                .filter(order -> !order.isReduceOnly && order.id != omittedOrderId)
+                .map(order -> new OpenLots(order.side, order.priceTicks, order.getRemainingLots()))
+                .toList();
+    }
+
+    private static long computeExposureLots(MarginSetting setting, List<OpenLots> orders, Side side) {
+        return Arithmetic.getSign(side) * setting.isolated.getPosition(setting.market).lots
+                + orders.stream()
+                        .filter(order -> order.side() == side)
+                        .mapToLong(OpenLots::lots)
+                        .sum();
+    }
+
+    private static long computeRequiredEquity(MarginSetting setting, List<OpenLots> orders) {
+        Market market = setting.market;
+        long lots = Math.max(
+                computeExposureLots(setting, orders, Side.BUY), computeExposureLots(setting, orders, Side.SELL));
+        return MarginSetting.computeInitialMargin(
+                        market, market.computeNotional(market.markTicks, lots), setting.leverage)
+                + sumFillCosts(market, orders);
+    }
+
+    private static long computeRequiredCash(MarginSetting setting, List<OpenLots> orders) {
+        return Math.max(computeSideMargin(setting, orders, Side.BUY), computeSideMargin(setting, orders, Side.SELL))
+                + sumFillCosts(setting.market, orders)
+                + setting.addedMargin;
+    }
+
+    private static long computeSideMargin(MarginSetting setting, List<OpenLots> orders, Side side) {
+        Market market = setting.market;
+        long orderNotional = orders.stream()
+                .filter(order -> order.side() == side)
+                .mapToLong(order -> computeNotional(market, order))
+                .sum();
+        long notional = Arithmetic.getSign(side) * setting.isolated.getPosition(market).cost + orderNotional;
+        return notional <= 0
+                ? 0
+                : Math.max(
+                        MarginSetting.computeInitialMargin(market, notional, setting.leverage),
+                        market.computeMargin(notional) + market.computeMargin(orderNotional) / 2);
+    }
+
+    private static long sumFillCosts(Market market, List<OpenLots> orders) {
+        int feePpm = Math.max(market.parameters.makerFeePpm, market.parameters.takerFeePpm);
+        long sum = 0;
+        for (OpenLots order : orders) {
+            sum += Math.max(
+                    0,
+                    market.computeNotional(
+                            order.priceTicks() - market.markTicks, Arithmetic.getSign(order.side()) * order.lots()));
+            sum += feePpm > 0 ? Arithmetic.applyPpmCeil(computeNotional(market, order), feePpm) + order.lots() : 0;
+        }
+        return sum;
+    }
+
+    private static long computeNotional(Market market, OpenLots order) {
+        return market.computeNotional(Math.max(order.priceTicks(), market.markTicks), order.lots());
+    }
+}
