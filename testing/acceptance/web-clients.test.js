@@ -30,3 +30,4 @@ async function runScenarios(context, fileName) {
 test("CCXT trades through the web API", (context) => runScenarios(context, "ccxt-scenarios.js"));
 test("Binance's SDK trades through the web API", (context) => runScenarios(context, "binance-scenarios.js"));
 test("the web API follows the definitions of Binance", (context) => runScenarios(context, "conformance-scenarios.js"));
+test("a trader opens an account with an own key", (context) => runScenarios(context, "owner-key-scenarios.js"));

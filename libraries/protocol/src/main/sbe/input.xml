@@ -67,6 +67,13 @@
     <field name="accountId" id="2" type="int32"/>
     <field name="amount" id="3" type="int64"/>
   </sbe:message>
+  <!-- A DepositInput to an account that the registry has assigned to ownerKey. The first creates the account, and a key with the same id. -->
+  <sbe:message name="OwnerDepositInput" id="111" sinceVersion="4">
+    <field name="depositNumber" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="amount" id="3" type="int64"/>
+    <field name="ownerKey" id="4" type="Bytes32"/>
+  </sbe:message>
   <!-- Disconnects every session whose present connection is on this shard. Sent by a shard when it starts, and by
        the leader, before rules version 4, when the lease of a shard expires. -->
   <sbe:message name="ShardLostInput" id="105">

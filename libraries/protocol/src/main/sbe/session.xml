@@ -49,6 +49,12 @@
   <sbe:message name="SelectSubAccount" id="145" sinceVersion="4">
     <field name="subAccountId" id="1" type="int32"/>
   </sbe:message>
+  <!-- Takes the place of the Login, for a key that has a public key. signature covers a text of OwnerStatement. The answer is a ReadReply
+       with a PublicKeyReply or a QueryError, or a ReadRefused. The client then closes the connection, and logs in with the secret. -->
+  <sbe:message name="RequestSecret" id="146" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="signature" id="2" type="Signature"/>
+  </sbe:message>
   <!-- commands is a message list of at most 256 commands, numbered from firstSequence; numbers increase strictly on
        a connection. The client holds the outcome of every number up to confirmedSequence, and sends no number over
        confirmedSequence + windowSize. expiresAtMs is a log time or a negated request time; 0 selects 5 s from the receipt. -->

@@ -95,6 +95,8 @@
       <validValue name="INVALID_PARAMETER">62</validValue>
       <validValue name="ALREADY_EXISTS">63</validValue>
       <validValue name="UNKNOWN_KEY">64</validValue>
+      <validValue name="SIGNATURE_REQUIRED" sinceVersion="4">65</validValue>
+      <validValue name="STALE_NONCE" sinceVersion="4">66</validValue>
     </enum>
     <enum name="OrderReason" encodingType="uint8">
       <validValue name="PLACED">0</validValue>
@@ -151,6 +153,12 @@
       <validValue name="CREATE" sinceVersion="4">1</validValue>
       <validValue name="RENEW" sinceVersion="4">2</validValue>
       <validValue name="DELETE" sinceVersion="4">3</validValue>
+    </enum>
+    <enum name="OwnerAction" encodingType="uint8">
+      <validValue name="WITHDRAW" sinceVersion="4">0</validValue>
+      <validValue name="TRANSFER" sinceVersion="4">1</validValue>
+      <validValue name="CREATE_KEY" sinceVersion="4">2</validValue>
+      <validValue name="REVOKE_KEY" sinceVersion="4">3</validValue>
     </enum>
     <enum name="DisconnectScope" encodingType="uint8">
       <validValue name="ACCOUNT" sinceVersion="4">0</validValue>
@@ -369,6 +377,29 @@
     <field name="maxOrderNotional" id="3" type="int64"/>
     <field name="maxPositionNotional" id="4" type="int64"/>
     <field name="preventsSelfTrades" id="5" type="Flag"/>
+  </sbe:message>
+
+  <!-- Takes the place of Withdraw, Transfer, CreateKey and DeleteKey for an account with an owner key, whose session sends it.
+       signature covers the text of OwnerStatement. nonce is a Unix time in milliseconds, within 60 s of the log time and above
+       the last one; a repeat of the last request gets its Result again. accountId is the source of a transfer or the account of
+       a new key, and targetId the target account or the key to revoke. A new key's publicKey may be zeros. The gateway sets minId. -->
+  <sbe:message name="OwnerRequest" id="67" sinceVersion="4">
+    <field name="minId" id="1" type="int32"/>
+    <field name="ownerId" id="2" type="int32"/>
+    <field name="nonce" id="3" type="int64"/>
+    <field name="action" id="4" type="OwnerAction"/>
+    <field name="accountId" id="5" type="int32"/>
+    <field name="targetId" id="6" type="int32"/>
+    <field name="amount" id="7" type="int64"/>
+    <field name="scopes" id="8" type="Scopes"/>
+    <field name="publicKey" id="9" type="Bytes32"/>
+    <field name="ownerKey" id="10" type="Bytes32"/>
+    <field name="signature" id="11" type="Signature"/>
+  </sbe:message>
+  <!-- Withdraw, but for 10 minutes a repeat of clientTransferId debits nothing. It shares these ids with Transfer. -->
+  <sbe:message name="WithdrawOnce" id="68" sinceVersion="4">
+    <field name="amount" id="1" type="int64"/>
+    <data name="clientTransferId" id="2" type="ShortText"/>
   </sbe:message>
 
   <!-- ===== Administration commands (20-39) ===== -->
@@ -649,6 +680,18 @@
   <sbe:message name="KeyQuery" id="79" sinceVersion="4">
     <field name="keyId" id="1" type="int32"/>
   </sbe:message>
+  <!-- Asks for an unrevoked key that has a public key. -->
+  <sbe:message name="PublicKeyQuery" id="97" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
+  </sbe:message>
+  <!-- secret is as in KeyReply, and is zeros except in the answer to a RequestSecret. -->
+  <sbe:message name="PublicKeyReply" id="94" sinceVersion="4">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="publicKey" id="3" type="Bytes32"/>
+    <field name="secret" id="4" type="Bytes32"/>
+    <data name="exchangeId" id="5" type="Bytes"/>
+  </sbe:message>
   <!-- The first accounts with ids from minAccountId to maxAccountId, until the reply has 1,000 rows or more. -->
   <sbe:message name="AccountsQuery" id="99" sinceVersion="4">
     <field name="minAccountId" id="1" type="int32"/>
@@ -858,6 +901,7 @@
       <field name="accountId" id="14" type="int32"/>
       <field name="creatorKeyId" id="15" type="int32"/>
       <field name="scopes" id="16" type="Scopes"/>
+      <field name="publicKey" id="24" type="Bytes32" description="Zeros if the key has none"/>
     </group>
     <group name="controls" id="17">
       <field name="level" id="18" type="RiskLevel"/>

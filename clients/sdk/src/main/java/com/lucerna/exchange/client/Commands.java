@@ -44,6 +44,7 @@ import com.lucerna.exchange.protocol.sbe.TransferEncoder;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawEncoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceEncoder;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -233,6 +234,14 @@ public final class Commands {
     /** Debits {@code amount} cash units, which the registry pays once a checkpoint covers them. */
     public Commands withdraw(long amount) {
         return append(list.begin(new WithdrawEncoder()).amount(amount));
+    }
+
+    /** As {@link #withdraw}, but a repeat of {@code clientTransferId} from any session within 10 minutes debits nothing. Needs rules version 5. */
+    public Commands withdrawOnce(long amount, String clientTransferId) {
+        return append(list.begin(new WithdrawOnceEncoder())
+                .amount(amount)
+                .clientTransferId(
+                        WireFields.checkText("clientTransferId", clientTransferId, Limits.MAX_CLIENT_ORDER_ID_LENGTH)));
     }
 
     /** Creates a sub-account, whose id is the result's {@code value}. Needs the manage scope. */

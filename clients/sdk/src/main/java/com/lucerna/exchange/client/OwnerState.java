@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.protocol.FeeRates;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -7,11 +8,13 @@ import com.lucerna.exchange.protocol.sbe.OwnerReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's fee tier, sub-accounts, keys and risk controls. A sub-account sees only those that apply to it, and a key without the read scope only the fees. Amounts are cash units.
@@ -33,7 +36,12 @@ public record OwnerState(
 
     public record SubAccount(int accountId, String name, long createTimeMs, long cash) {}
 
-    public record Key(int keyId, int accountId, int creatorKeyId, Set<Scope> scopes) {}
+    public record Key(
+            int keyId,
+            int accountId,
+            int creatorKeyId,
+            Set<Scope> scopes,
+            @Nullable VerifyingKey publicKey) {}
 
     /** A limit of 0 is no limit. */
     public record RiskControl(
@@ -56,7 +64,11 @@ public record OwnerState(
                 decodeRows(
                         reply.keys(),
                         row -> new Key(
-                                row.keyId(), row.accountId(), row.creatorKeyId(), Scope.decodeScopes(row.scopes()))),
+                                row.keyId(),
+                                row.accountId(),
+                                row.creatorKeyId(),
+                                Scope.decodeScopes(row.scopes()),
+                                decodePublicKey(row))),
                 decodeRows(
                         reply.controls(),
                         row -> new RiskControl(
@@ -66,6 +78,12 @@ public record OwnerState(
                                 row.maxOrderNotional(),
                                 row.maxPositionNotional(),
                                 row.preventsSelfTrades() == Flag.YES)));
+    }
+
+    private static @Nullable VerifyingKey decodePublicKey(OwnerReplyDecoder.KeysDecoder row) {
+        byte[] key = new byte[VerifyingKey.LENGTH_BYTES];
+        row.getPublicKey(key, 0, key.length);
+        return Arrays.equals(key, new byte[key.length]) ? null : new VerifyingKey(key);
     }
 
     private static <R, T> List<T> decodeRows(Iterable<R> rows, Function<R, T> decoder) {

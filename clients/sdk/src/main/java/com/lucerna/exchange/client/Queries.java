@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryEncoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -62,6 +63,10 @@ public final class Queries {
 
     public static byte[] encodeKeyQuery(int keyId) {
         return encodeQuery(new KeyQueryEncoder(), query -> query.keyId(keyId));
+    }
+
+    static byte[] encodePublicKeyQuery(int keyId) {
+        return encodeQuery(new PublicKeyQueryEncoder(), query -> query.keyId(keyId));
     }
 
     public static byte[] encodeMarketsQuery(int marketId) {

@@ -174,4 +174,8 @@ public final class SessionGroup implements Agent {
     public String roleName() {
         return "client";
     }
+
+    Network getNetwork() {
+        return network;
+    }
 }

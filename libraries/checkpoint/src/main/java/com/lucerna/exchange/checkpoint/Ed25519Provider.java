@@ -35,8 +35,11 @@ final class Ed25519Provider {
     }
 
     static PrivateKey decodePrivateKey(byte[] seed) throws GeneralSecurityException {
-        return KeyFactory.getInstance(ALGORITHM)
-                .generatePrivate(new PKCS8EncodedKeySpec(prependHeader(PRIVATE_KEY_HEADER, seed)));
+        return KeyFactory.getInstance(ALGORITHM).generatePrivate(new PKCS8EncodedKeySpec(encodePrivateKey(seed)));
+    }
+
+    static byte[] encodePrivateKey(byte[] seed) {
+        return prependHeader(PRIVATE_KEY_HEADER, seed);
     }
 
     static byte[] encodePublicKey(PublicKey key) {

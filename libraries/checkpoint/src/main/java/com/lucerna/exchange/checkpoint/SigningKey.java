@@ -6,6 +6,8 @@ import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.Signature;
 import java.security.spec.NamedParameterSpec;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.random.RandomGenerator;
 
 /** An Ed25519 private key, stored as its 32-byte seed (RFC 8032). Thread-safe. */
@@ -38,6 +40,22 @@ public final class SigningKey {
         byte[] seed = new byte[SEED_LENGTH_BYTES];
         random.nextBytes(seed);
         return new SigningKey(seed);
+    }
+
+    /** Parses the PKCS #8 file that {@link #toPem} and {@code openssl genpkey -algorithm ed25519} write. */
+    public static SigningKey fromPem(String text) {
+        byte[] encoded = Base64.getMimeDecoder().decode(text.replaceAll("-----[A-Z ]+-----", ""));
+        byte[] seed = Arrays.copyOfRange(encoded, Math.max(0, encoded.length - SEED_LENGTH_BYTES), encoded.length);
+        if (seed.length != SEED_LENGTH_BYTES || !Arrays.equals(encoded, Ed25519Provider.encodePrivateKey(seed))) {
+            throw new IllegalArgumentException("the text is not an unencrypted Ed25519 private key in PEM encoding");
+        }
+        return new SigningKey(seed);
+    }
+
+    public String toPem() {
+        return "-----BEGIN PRIVATE KEY-----\n"
+                + Base64.getEncoder().encodeToString(Ed25519Provider.encodePrivateKey(seed))
+                + "\n-----END PRIVATE KEY-----\n";
     }
 
     public byte[] getSeed() {

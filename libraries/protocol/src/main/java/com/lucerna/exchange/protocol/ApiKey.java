@@ -28,6 +28,12 @@ public record ApiKey(int keyId, String secret) {
         return computeToken("lucerna-web-key-v1");
     }
 
+    /** Returns the web key of calls that the Ed25519 key {@code publicKey} signs. It vouches for that key, so checking it needs no read. */
+    public String computeWebKey(byte[] publicKey) {
+        String hexadecimalKey = HexFormat.of().formatHex(publicKey);
+        return computeToken("lucerna-web-key-v1:" + hexadecimalKey) + "-" + hexadecimalKey;
+    }
+
     /** Returns the token that opens this key's user data stream in the web API, and nothing else, until the next restore. */
     public String computeListenKey(long historyId) {
         return computeToken("lucerna-listen-key-v1" + (historyId == 0 ? "" : ":" + historyId));

@@ -24,6 +24,11 @@ public final class Limits {
     /** Also the highest key id. */
     public static final int MAX_ACCOUNT_ID = (1 << 26) - 1;
 
+    /** The registry assigns the account ids from here to {@link #LAST_OWNER_KEY_ID} to owner keys. Each such key has the id of its account. */
+    public static final int FIRST_OWNER_KEY_ID = 40_000_000;
+
+    public static final int LAST_OWNER_KEY_ID = 59_999_999;
+
     public static final int INSURANCE_ACCOUNT_ID = 0;
     public static final int FEE_ACCOUNT_ID = 1;
     /** The account id in a {@code LinkQuery} of the conflated depth, which may lag and so awaits no mass cancel. */
@@ -53,5 +58,15 @@ public final class Limits {
 
     public static boolean isMarketDataSession(int keyId, int slot) {
         return keyId == OBSERVER_KEY_ID || slot >= FIRST_MARKET_DATA_SLOT;
+    }
+
+    /** Returns whether an account id or key id is reserved for an owner key. */
+    public static boolean isOwnerKeyId(int id) {
+        return id >= FIRST_OWNER_KEY_ID && id <= LAST_OWNER_KEY_ID;
+    }
+
+    /** Returns the first id from {@code id} on that is not reserved for an owner key. */
+    public static int skipOwnerKeyIds(int id) {
+        return isOwnerKeyId(id) ? LAST_OWNER_KEY_ID + 1 : id;
     }
 }

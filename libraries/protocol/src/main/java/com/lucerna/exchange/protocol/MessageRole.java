@@ -1,5 +1,8 @@
 package com.lucerna.exchange.protocol;
 
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
+
 /** Where a request may appear. The schemas reserve a range of template ids for each role. */
 public enum MessageRole {
     COMMAND(1, 19),
@@ -25,6 +28,9 @@ public enum MessageRole {
     boolean includesTemplate(int templateId) {
         return (templateId >= firstTemplateId && templateId <= lastTemplateId)
                 || (this == COMMAND && templateId >= FIRST_EXTRA_COMMAND_ID && templateId <= LAST_EXTRA_COMMAND_ID)
+                || (this == COMMAND
+                        && (templateId == OwnerRequestDecoder.TEMPLATE_ID
+                                || templateId == WithdrawOnceDecoder.TEMPLATE_ID))
                 || (this == QUERY && templateId >= FIRST_ADMIN_QUERY_ID && templateId <= LAST_ADMIN_QUERY_ID);
     }
 }

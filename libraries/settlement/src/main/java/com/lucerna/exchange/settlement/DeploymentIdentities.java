@@ -8,6 +8,9 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.SecretFingerprints;
+import com.lucerna.exchange.config.UserInputException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,15 @@ public final class DeploymentIdentities {
 
     public static SigningKey loadSigningKey(Deployment deployment, String nodeName) {
         return new SigningKey(SecretFiles.readSecret(deployment.getSigningKeyFile(nodeName)));
+    }
+
+    /** Reads a trader's private key. */
+    public static SigningKey readPrivateKey(Path file) {
+        try {
+            return SigningKey.fromPem(Files.readString(file));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new UserInputException("cannot read the private key in file=" + file + ": " + e, e);
+        }
     }
 
     /** Returns the registry's or the administrator's copy of the secret file that wallet keys derive from. */

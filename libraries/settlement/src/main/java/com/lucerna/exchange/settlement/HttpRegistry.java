@@ -4,6 +4,7 @@ import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
@@ -81,6 +82,21 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     @Override
     public Deposit depositFunds(DepositRequest request) {
         return client.postResource("deposits", request, Deposit.class);
+    }
+
+    @Override
+    public Optional<Wallet> findOwnerWallet(VerifyingKey ownerKey) {
+        return findResource("owners/" + ownerKey, Wallet.class);
+    }
+
+    @Override
+    public Wallet fundOwner(OwnerFundingRequest request) {
+        return client.postResource("ownerfundings", request, Wallet.class);
+    }
+
+    @Override
+    public Deposit depositOwnerFunds(OwnerDepositRequest request) {
+        return client.postResource("ownerdeposits", request, Deposit.class);
     }
 
     @Override

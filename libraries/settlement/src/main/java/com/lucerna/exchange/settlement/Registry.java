@@ -4,6 +4,7 @@ import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,15 @@ public interface Registry {
 
     /** Moves money from an account's wallet into the vault. */
     Deposit depositFunds(DepositRequest request);
+
+    /** Returns the wallet of an owner key, or nothing before its first funding. */
+    Optional<Wallet> findOwnerWallet(VerifyingKey ownerKey);
+
+    /** As {@link #fundAccounts}, for the wallet of an owner key. */
+    Wallet fundOwner(OwnerFundingRequest request);
+
+    /** As {@link #depositFunds}, from the wallet of an owner key. */
+    Deposit depositOwnerFunds(OwnerDepositRequest request);
 
     /**
      * Registers a checkpoint, or returns the index of the first page of leaves that it still needs. Uploaded pages are not

@@ -22,6 +22,8 @@ public final class RegistryJson {
             .addMixIn(WithdrawalLeaves.class, Base64Form.class)
             .addMixIn(CheckpointSubmission.class, OptionalPart.class)
             .addMixIn(FundingRequest.class, OptionalSignature.class)
+            .addMixIn(OwnerFundingRequest.class, OptionalSignature.class)
+            .addMixIn(Deposit.class, OptionalOwnerKey.class)
             .addMixIn(ClusterRecord.class, OptionalSignature.class)
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -51,6 +53,13 @@ public final class RegistryJson {
         @JsonInclude(JsonInclude.Include.NON_NULL)
         @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
         Object part();
+    }
+
+    private interface OptionalOwnerKey {
+        @JsonSetter(nulls = Nulls.SET)
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
+        Object ownerKey();
     }
 
     private interface OptionalSignature {

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether requests enter the log. Commands that reduce risk are the last to be refused. */
 final class AdmissionControl {
+    /** Verifying a signature takes about as long as this many orders. */
+    private static final int SIGNATURE_TOKEN_COUNT = 50;
+
     /** The retry time of a refusal whose end the gateway cannot predict. */
     static final int DEFAULT_RETRY_AFTER_MS = 100;
 
@@ -96,6 +100,10 @@ final class AdmissionControl {
                 ScopesDecoder.risk(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
             case DeleteKeyDecoder.TEMPLATE_ID ->
                 ScopesDecoder.manage(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
+            case OwnerRequestDecoder.TEMPLATE_ID ->
+                ScopesDecoder.manage(client.scopes) && OwnerMessages.isRevocation(buffer, offset, length)
+                        ? CommandClass.PRIVILEGED
+                        : CommandClass.NORMAL;
             case AdministerDecoder.TEMPLATE_ID ->
                 ScopesDecoder.admin(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
             default -> CommandClass.NORMAL;
@@ -117,6 +125,9 @@ final class AdmissionControl {
     }
 
     static int getTokenCount(int templateId, int commandLength) {
+        if (templateId == OwnerRequestDecoder.TEMPLATE_ID) {
+            return SIGNATURE_TOKEN_COUNT;
+        }
         return 1
                 + commandLength
                         / (templateId == MassQuoteDecoder.TEMPLATE_ID ? QUOTE_BYTES_PER_TOKEN : BYTES_PER_TOKEN);

@@ -7,6 +7,7 @@ import com.lucerna.exchange.gateway.feed.FeedSink;
 import com.lucerna.exchange.protocol.sbe.AbsenceDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestSecretDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.SelectSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
@@ -72,6 +73,9 @@ final class ClientConnection implements FeedSink {
     int absenceMs;
     /** From the {@code SelectSubAccount} before the login, or 0. The session's commands would not act on it, so none is accepted. */
     int subAccountId;
+
+    /** Of a {@code RequestSecret}, after which the connection takes no frame. */
+    byte @Nullable [] secretSignature;
 
     /** The master secret that the login proved. */
     @Nullable
@@ -141,10 +145,11 @@ final class ClientConnection implements FeedSink {
     /** Returns whether the client may send this frame in its present state. */
     boolean isFrameExpected(int templateId) {
         boolean isLoginFrame = templateId == LoginDecoder.TEMPLATE_ID
+                || templateId == RequestSecretDecoder.TEMPLATE_ID
                 || templateId == AbsenceDecoder.TEMPLATE_ID
                 || templateId == SelectSubAccountDecoder.TEMPLATE_ID;
         return switch (state) {
-            case AWAITING_LOGIN -> isLoginFrame;
+            case AWAITING_LOGIN -> isLoginFrame && secretSignature == null;
             case ACTIVE -> !isLoginFrame && (subAccountId == 0 || templateId != RequestsDecoder.TEMPLATE_ID);
             case OBSERVING -> !isLoginFrame && templateId != RequestsDecoder.TEMPLATE_ID;
             default -> false;

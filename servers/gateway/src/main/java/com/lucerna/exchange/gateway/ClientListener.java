@@ -18,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestSecretDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.SelectSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
@@ -171,6 +172,14 @@ final class ClientListener implements LinkListener {
                 services.intake().onRequests(client, wrapDecoder(requestsDecoder, buffer, offset));
             case ReadDecoder.TEMPLATE_ID -> services.reads().onRead(client, wrapDecoder(readDecoder, buffer, offset));
             case LoginDecoder.TEMPLATE_ID -> onLogin(client, buffer, offset, length);
+            case RequestSecretDecoder.TEMPLATE_ID -> {
+                services.sessions().prepareSecretRequest(client);
+                services.reads()
+                        .onRead(
+                                client,
+                                OwnerMessages.createKeyRead(
+                                        client, wrapDecoder(new RequestSecretDecoder(), buffer, offset)));
+            }
             case AbsenceDecoder.TEMPLATE_ID -> {
                 client.absenceMs =
                         wrapDecoder(new AbsenceDecoder(), buffer, offset).durationMs();

@@ -2,21 +2,33 @@ package com.lucerna.exchange.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OwnerStatement;
 import com.lucerna.exchange.protocol.sbe.CreateKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.KeyReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.KeyReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerAction;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestEncoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadEncoder;
+import com.lucerna.exchange.protocol.sbe.RequestSecretDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -36,6 +48,9 @@ final class OwnerMessages {
             int blockLength = MessageList.getMessageLength(buffer, item) - Messages.HEADER_BYTES;
             if (templateId == CreateKeyEncoder.TEMPLATE_ID && blockLength == CreateKeyEncoder.BLOCK_LENGTH) {
                 new CreateKeyEncoder().wrap(buffer, blockOffset).minId(history.firstKeyId());
+            } else if (templateId == OwnerRequestEncoder.TEMPLATE_ID
+                    && blockLength == OwnerRequestEncoder.BLOCK_LENGTH) {
+                new OwnerRequestEncoder().wrap(buffer, blockOffset).minId(history.firstKeyId());
             } else if (templateId == CreateSubAccountEncoder.TEMPLATE_ID
                     && blockLength == CreateSubAccountEncoder.BLOCK_LENGTH) {
                 new CreateSubAccountEncoder()
@@ -49,6 +64,10 @@ final class OwnerMessages {
     static @Nullable DirectBuffer rewriteReply(ClientConnection client, DirectBuffer buffer, int offset) {
         return switch (Messages.getTemplateId(buffer, offset)) {
             case KeyReplyDecoder.TEMPLATE_ID -> completeKeyReply(client, buffer, offset);
+            case PublicKeyReplyDecoder.TEMPLATE_ID ->
+                client.secretSignature == null
+                        ? null
+                        : answerSecretRequest(client, client.secretSignature, buffer, offset);
             case OwnerReplyDecoder.TEMPLATE_ID -> ScopesDecoder.read(client.scopes) ? null : selectFees(buffer, offset);
             default -> null;
         };
@@ -63,9 +82,7 @@ final class OwnerMessages {
         var writer = new MessageWriter();
         MessageEncoderFlyweight reply;
         if (key.creatorKeyId() == client.keyId) {
-            byte[] secret = HexFormat.of()
-                    .parseHex(ApiKey.derive(requireNonNull(client.masterSecret).get(), key.keyId())
-                            .secret());
+            byte[] secret = deriveSecret(client, key.keyId());
             reply = writer.begin(new KeyReplyEncoder())
                     .keyId(key.keyId())
                     .creatorKeyId(client.keyId)
@@ -92,5 +109,52 @@ final class OwnerMessages {
         reply.keysCount(0);
         reply.controlsCount(0);
         return new UnsafeBuffer(writer.getBuffer(), 0, MessageWriter.getMessageLength(reply));
+    }
+
+    /** Keeps the request's signature in {@code client}, and returns the read of the public key that must verify it. */
+    static ReadDecoder createKeyRead(ClientConnection client, RequestSecretDecoder request) {
+        byte[] signature = new byte[RequestSecretDecoder.signatureLength()];
+        request.getSignature(signature, 0, signature.length);
+        client.secretSignature = signature;
+        var query = new MessageWriter();
+        int queryLength = MessageWriter.getMessageLength(
+                query.begin(new PublicKeyQueryEncoder()).keyId(request.keyId()));
+        var read = new MessageWriter();
+        read.begin(new ReadEncoder()).putQuery(query.getBuffer(), 0, queryLength);
+        return Messages.wrapDecoder(new ReadDecoder(), read.getBuffer(), 0);
+    }
+
+    private static DirectBuffer answerSecretRequest(
+            ClientConnection client, byte[] signature, DirectBuffer buffer, int offset) {
+        PublicKeyReplyDecoder key = Messages.wrapDecoder(new PublicKeyReplyDecoder(), buffer, offset);
+        byte[] publicKey = new byte[PublicKeyReplyDecoder.publicKeyLength()];
+        key.getPublicKey(publicKey, 0, publicKey.length);
+        byte[] exchangeId = new byte[key.exchangeIdLength()];
+        key.getExchangeId(exchangeId, 0, exchangeId.length);
+        byte[] text = OwnerStatement.encodeSecretRequest(
+                new String(exchangeId, StandardCharsets.UTF_8), key.keyId(), requireNonNull(client.challenge));
+        var writer = new MessageWriter();
+        MessageEncoderFlyweight reply = new VerifyingKey(publicKey).verifySignature(text, signature)
+                ? writer.begin(new PublicKeyReplyEncoder())
+                        .keyId(key.keyId())
+                        .accountId(key.accountId())
+                        .putPublicKey(publicKey, 0, publicKey.length)
+                        .putSecret(deriveSecret(client, key.keyId()), 0, PublicKeyReplyEncoder.secretLength())
+                        .putExchangeId(exchangeId, 0, exchangeId.length)
+                : writer.begin(new QueryErrorEncoder()).code(ResultCode.BAD_SIGNATURE);
+        return new UnsafeBuffer(writer.getBuffer(), 0, MessageWriter.getMessageLength(reply));
+    }
+
+    private static byte[] deriveSecret(ClientConnection client, int keyId) {
+        return HexFormat.of()
+                .parseHex(ApiKey.derive(requireNonNull(client.masterSecret).get(), keyId)
+                        .secret());
+    }
+
+    /** Returns whether the command is an {@code OwnerRequest} that revokes a key. */
+    static boolean isRevocation(DirectBuffer buffer, int offset, int length) {
+        return length == Messages.HEADER_BYTES + OwnerRequestDecoder.BLOCK_LENGTH
+                && buffer.getByte(offset + Messages.HEADER_BYTES + OwnerRequestDecoder.actionEncodingOffset())
+                        == OwnerAction.REVOKE_KEY.value();
     }
 }

@@ -121,6 +121,15 @@ final class SessionService {
         return true;
     }
 
+    /** Lets a connection read one public key, which writes nothing to the log. */
+    void prepareSecretRequest(ClientConnection client) {
+        byte[] secret = gateway.getMasterSecrets().getSecrets().stream()
+                .findFirst()
+                .orElseThrow(() -> new ProtocolException("this gateway has no valid master secret"));
+        client.masterSecret = () -> secret;
+        client.budget = Gateway.createObserverBudget(/* slot= */ 0, parts.getTimeNs());
+    }
+
     void startSession(ClientConnection client, LoginDecoder login) {
         if (login.keyId() == Limits.OBSERVER_KEY_ID && !parts.clients().isDraining()) {
             client.state = ClientConnection.State.OBSERVING;
@@ -319,7 +328,9 @@ final class SessionService {
 
     /** Must precede the change of the connection's state to closed. */
     void releaseBudget(ClientConnection client) {
-        if (client.budget != null && client.state != ClientConnection.State.OBSERVING) {
+        if (client.budget != null
+                && client.state != ClientConnection.State.OBSERVING
+                && client.secretSignature == null) {
             gateway.getBudgets().releaseBudget(client.budgetAccountId, parts.getTimeNs());
         }
     }

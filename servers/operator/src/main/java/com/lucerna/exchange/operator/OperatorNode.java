@@ -1,9 +1,8 @@
 package com.lucerna.exchange.operator;
 
-import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.factory.Engines;
+import com.lucerna.exchange.operator.execution.BackgroundVerifier;
 import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;
@@ -34,9 +33,8 @@ import org.agrona.concurrent.Agent;
  * simulator run the same logic. Closing every agent frees the engine's memory.
  */
 public final class OperatorNode {
-    /** Checks the administrator's signatures for the engine. */
-    public static final SignatureVerifier SIGNATURE_VERIFIER =
-            (publicKey, message, signature) -> new VerifyingKey(publicKey).verifySignature(message, signature);
+    /** Checks the signatures of the administrator and of owners for the engine. */
+    public static final BackgroundVerifier SIGNATURE_VERIFIER = new BackgroundVerifier();
 
     private final Map<AgentRole, Agent> agents = new EnumMap<>(AgentRole.class);
     private final ConsensusParts consensus;
@@ -55,6 +53,8 @@ public final class OperatorNode {
             CheckpointResources checkpoints,
             UnaryOperator<Engine> engineDecorator) {
         var pipeline = new Pipeline(spec.settings().pipelineSlotCount());
+        pipeline.setEntryListener(
+                SIGNATURE_VERIFIER.createScanner(spec.exchange().exchangeId()));
         var feedQueries = new FeedQueries(spec.settings().pipelineSlotCount() / 4);
         var isLogSpaceLow = new AtomicBoolean();
         snapshots = createSnapshotAgent(spec, runtime, checkpoints, isLogSpaceLow);

@@ -88,7 +88,7 @@ final class ConfirmingRoutes implements Routes {
                             leader, RegistryRoutes.parsePage(uri).after());
                     quorum.setLeaderGeneration(leader.generation());
                 });
-            case "POST deposits", "POST claims", "POST fundings" -> {
+            case "POST deposits", "POST claims", "POST fundings", "POST ownerfundings", "POST ownerdeposits" -> {
                 admitTransfer(operator.isEmpty());
                 Object response = routes.handleRequest(method, uri, body);
                 // A repetition waits too, because the entry of its first attempt may still lack receipts.

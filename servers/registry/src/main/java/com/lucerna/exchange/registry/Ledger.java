@@ -4,6 +4,7 @@ import static com.lucerna.exchange.registry.RequestChecks.checkRange;
 
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.Ed25519Signature;
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.protocol.Limits;
@@ -14,6 +15,8 @@ import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.OwnerDepositRequest;
+import com.lucerna.exchange.settlement.OwnerFundingRequest;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -37,12 +40,14 @@ final class Ledger {
     static final int MAX_ACCOUNT_ID = Limits.MAX_ACCOUNT_ID;
 
     private final JournaledTables tables;
+    private final OwnerTable owners;
     private final FundingTable fundings;
     private final WalletRequests walletRequests;
     private final RegistryGenesis genesis;
 
     Ledger(JournaledTables tables, FundingTable fundings, WalletRequests walletRequests, RegistryGenesis genesis) {
         this.tables = tables;
+        owners = new OwnerTable(tables);
         this.fundings = fundings;
         this.walletRequests = walletRequests;
         this.genesis = genesis;
@@ -73,7 +78,7 @@ final class Ledger {
         checkRange("limit", limit, 1, Registry.MAX_PAGE_LENGTH);
         return tables.queryRows(
                 Ledger::mapDeposit,
-                "SELECT number, account_id, amount FROM deposits WHERE number > ? ORDER BY number LIMIT ?",
+                "SELECT number, account_id, amount, owner_key FROM deposits LEFT JOIN owners USING (account_id) WHERE number > ? ORDER BY number LIMIT ?",
                 afterNumber,
                 limit);
     }
@@ -108,36 +113,72 @@ final class Ledger {
         return new FundingReceipt(earlier.get().lastDepositNumber());
     }
 
+    Optional<Wallet> findOwnerWallet(VerifyingKey ownerKey) {
+        return owners.findAccountId(ownerKey).map(this::getWallet);
+    }
+
+    Wallet fundOwner(OwnerFundingRequest request) {
+        checkRange("amount", request.amount(), OwnerDepositRequest.MIN_AMOUNT, MAX_TOTAL);
+        byte[] message = request.encodeMessage(genesis.exchangeId());
+        authorizeFunding(request.signature(), message);
+        Digest requestDigest = Digest.computeSha256(message);
+        int accountId = owners.findAccountId(request.ownerKey())
+                .orElseGet(() -> owners.addOwner(request.ownerKey(), request.signature() == null));
+        if (fundings.findExecution(request.requestId(), requestDigest).isEmpty()) {
+            applyGrants(List.of(new Grant(accountId, request.amount(), 0)));
+            fundings.putFunding(new FundingTable.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
+        }
+        return getWallet(accountId);
+    }
+
     Deposit depositFunds(DepositRequest request) {
-        Wallet wallet = getWallet(request.accountId());
+        checkRange("accountId", request.accountId(), 0, MAX_ACCOUNT_ID);
         checkRange("amount", request.amount(), 1, MAX_TOTAL);
-        if (!genesis.deriveWalletKey(request.accountId()).verifyRequest(request)) {
+        if (Limits.isOwnerKeyId(request.accountId())
+                || !genesis.deriveWalletKey(request.accountId()).verifyRequest(request)) {
             throw new RegistryRefusalException(
                     RefusalCode.UNAUTHORIZED,
                     "the authenticator is not from the wallet key of accountId=" + request.accountId());
         }
-        Optional<Deposit> earlier = walletRequests.findDeposit(request.accountId(), request.requestId());
+        return executeDeposit(request.accountId(), request.requestId(), request.amount());
+    }
+
+    Deposit depositOwnerFunds(OwnerDepositRequest request) {
+        checkRange("amount", request.amount(), OwnerDepositRequest.MIN_AMOUNT, MAX_TOTAL);
+        VerifyingKey ownerKey = owners.getOwnerKey(request.accountId());
+        if (!request.verifySignature(genesis.exchangeId(), ownerKey)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.UNAUTHORIZED,
+                    "the signature is not from the owner key of accountId=" + request.accountId());
+        }
+        long number = executeDeposit(request.accountId(), request.requestId(), request.amount())
+                .number();
+        return new Deposit(number, request.accountId(), request.amount(), ownerKey);
+    }
+
+    private Deposit executeDeposit(int accountId, long requestId, long amount) {
+        Optional<Deposit> earlier = walletRequests.findDeposit(accountId, requestId);
         if (earlier.isPresent()) {
-            if (earlier.get().amount() != request.amount()) {
+            if (earlier.get().amount() != amount) {
                 throw new RegistryRefusalException(
                         RefusalCode.REQUEST_ID_REUSED,
-                        "requestId=" + request.requestId() + " had amount="
+                        "requestId=" + requestId + " had amount="
                                 + earlier.get().amount());
             }
             return earlier.get();
         }
-        walletRequests.checkOutsideLostRanges(request.accountId(), request.requestId());
-        if (request.amount() > wallet.balance()) {
+        walletRequests.checkOutsideLostRanges(accountId, requestId);
+        Wallet wallet = getWallet(accountId);
+        if (amount > wallet.balance()) {
             throw new RegistryRefusalException(
                     RefusalCode.INSUFFICIENT_FUNDS,
-                    "amount=" + Decimals.toCashAmount(request.amount()) + " exceeds the wallet's balance="
+                    "amount=" + Decimals.toCashAmount(amount) + " exceeds the wallet's balance="
                             + Decimals.toCashAmount(wallet.balance()));
         }
-        adjustWallet(request.accountId(), -request.amount(), 0);
+        adjustWallet(accountId, -amount, 0);
         long lastNumber = getLastDepositNumber();
-        var deposit = new Deposit(lastNumber + 1, request.accountId(), request.amount());
-        insertDeposit(deposit, getDepositedTotal(lastNumber), request.requestId());
-
+        var deposit = new Deposit(lastNumber + 1, accountId, amount);
+        insertDeposit(deposit, getDepositedTotal(lastNumber), requestId);
         return deposit;
     }
 
@@ -207,6 +248,10 @@ final class Ledger {
         long depositedTotal = getDepositedTotal(lastNumber);
         for (Grant grant : grants) {
             checkRange("accountId", grant.accountId(), 0, MAX_ACCOUNT_ID);
+            if (Limits.isOwnerKeyId(grant.accountId())) {
+                // A deposit to an unassigned id would create an account that its later owner key could not open.
+                var _ = owners.getOwnerKey(grant.accountId());
+            }
             checkRange("walletAmount", grant.walletAmount(), 0, MAX_TOTAL);
             checkRange("depositAmount", grant.depositAmount(), 0, MAX_TOTAL);
             mintedTotal = addWithinLimit("mintedTotal", mintedTotal, grant.walletAmount() + grant.depositAmount());
@@ -262,6 +307,8 @@ final class Ledger {
     }
 
     private static Deposit mapDeposit(ResultSet row) throws SQLException {
-        return new Deposit(row.getLong(1), row.getInt(2), row.getLong(3));
+        byte[] ownerKey = row.getBytes(4);
+        return new Deposit(
+                row.getLong(1), row.getInt(2), row.getLong(3), ownerKey == null ? null : new VerifyingKey(ownerKey));
     }
 }

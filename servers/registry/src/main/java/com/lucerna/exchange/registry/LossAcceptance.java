@@ -12,6 +12,8 @@ import java.util.List;
 
 /** Gives up the entries that no replica and no operator has, without reusing their deposit numbers. */
 record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, DepositReceipts depositReceipts) {
+    private static final int ESTIMATED_LOST_OWNER_COUNT = 50_000;
+
     List<String> acceptLoss(CreditedDeposits credited) {
         if (!tables.computeReadOnly(ledger::hasTotals)) {
             throw createRefusal("the journal lacks its first entries; restore it from a backup");
@@ -35,6 +37,12 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, 
             });
         }
         tables.computeInTransaction(() -> {
+            // An entry assigns at most one id. Without a receipt, the number of lost entries is unknown.
+            new OwnerTable(tables)
+                    .skipIds(
+                            lost.equals(JournalReceipt.NONE)
+                                    ? ESTIMATED_LOST_OWNER_COUNT
+                                    : Math.max(0, lost.entryCount() - original.entryCount()));
             receipts.acceptLoss(lost);
             return true;
         });

@@ -3,6 +3,7 @@ package com.lucerna.exchange.registry;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.DepositRequest;
@@ -10,6 +11,8 @@ import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
+import com.lucerna.exchange.settlement.OwnerDepositRequest;
+import com.lucerna.exchange.settlement.OwnerFundingRequest;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
@@ -61,6 +64,11 @@ final class RegistryRoutes implements Routes {
                 yield registry.getCheckpoints(page.after(), page.limit());
             }
             case "POST deposits" -> registry.depositFunds(parseJson(body, DepositRequest.class));
+            case "GET owners/{id}" ->
+                registry.findOwnerWallet(parseOwnerKey(path.group(2)))
+                        .orElseThrow(() -> createNotFound("ownerKey=" + path.group(2) + " has no wallet"));
+            case "POST ownerfundings" -> registry.fundOwner(parseJson(body, OwnerFundingRequest.class));
+            case "POST ownerdeposits" -> registry.depositOwnerFunds(parseJson(body, OwnerDepositRequest.class));
             case "POST claims" -> registry.claimWithdrawal(parseJson(body, WithdrawalProof.class));
             case "POST fundings" -> registry.fundAccounts(parseJson(body, FundingRequest.class));
             case "POST receipts" -> registry.renewReceipt(parseJson(body, JournalReceipt.class));
@@ -126,6 +134,14 @@ final class RegistryRoutes implements Routes {
                     : new Page(page.after(), parseInt("limit", matcher.group(2)));
         }
         return page;
+    }
+
+    private static VerifyingKey parseOwnerKey(String text) {
+        try {
+            return VerifyingKey.fromString(text);
+        } catch (IllegalArgumentException _) {
+            throw createInvalid("ownerKey=" + text + " is not 64 hexadecimal digits");
+        }
     }
 
     private static int parseInt(String name, String text) {

@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.LeafPages;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.registry.journal.JournalEntry;
@@ -25,6 +26,8 @@ import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
+import com.lucerna.exchange.settlement.OwnerDepositRequest;
+import com.lucerna.exchange.settlement.OwnerFundingRequest;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -237,6 +240,24 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return computeInTransaction(() -> {
             accountIdLimit.checkDeposit(request.accountId());
             return ledger.depositFunds(request);
+        });
+    }
+
+    @Override
+    public Optional<Wallet> findOwnerWallet(VerifyingKey ownerKey) {
+        return computeReadOnly(() -> ledger.findOwnerWallet(ownerKey));
+    }
+
+    @Override
+    public Wallet fundOwner(OwnerFundingRequest request) {
+        return computeInTransaction(() -> ledger.fundOwner(request));
+    }
+
+    @Override
+    public Deposit depositOwnerFunds(OwnerDepositRequest request) {
+        return computeInTransaction(() -> {
+            accountIdLimit.checkDeposit(request.accountId());
+            return ledger.depositOwnerFunds(request);
         });
     }
 

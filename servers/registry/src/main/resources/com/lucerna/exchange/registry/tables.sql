@@ -46,6 +46,13 @@ CREATE TABLE wallet_debts (
     account_id INTEGER PRIMARY KEY,
     amount INTEGER NOT NULL CHECK (amount >= 0)
 ) STRICT;
+CREATE TABLE owners (
+    account_id INTEGER PRIMARY KEY,
+    owner_key BLOB NOT NULL UNIQUE
+) STRICT;
+CREATE TABLE skipped_owner_ids (
+    last_account_id INTEGER PRIMARY KEY
+) STRICT;
 CREATE TABLE issued_keys (
     row_id INTEGER PRIMARY KEY,
     max_key_id INTEGER NOT NULL

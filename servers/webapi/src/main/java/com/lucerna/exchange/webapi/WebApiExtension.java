@@ -13,6 +13,7 @@ import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.netty.EventLoops;
@@ -104,13 +105,15 @@ public final class WebApiExtension implements GatewayExtension {
                 deployment
                         .loadSettings("gateway", GatewaySettings.class, GatewaySettings.DEFAULTS)
                         .defaultRequestsPerSecond());
+        HttpRegistry registry = HttpRegistry.createClient(deployment);
+        stopActions.push(registry::close);
         var server = new WebServer(
                 connectionLoops,
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
                 settings.createPolicy(
                         masterSecrets, ExchangeHistory.loadHistory(deployment).historyId(), clock),
-                new WebApi(publicData, accounts, info, clock));
+                new WebApi(publicData, accounts, info, registry, clock));
         stopActions.push(server::close);
         if (!"false".equals(System.getProperty("lucerna.warmup"))) {
             WebWarmUp.sendCalls(

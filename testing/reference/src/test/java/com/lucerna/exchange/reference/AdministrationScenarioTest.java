@@ -25,21 +25,21 @@ final class AdministrationScenarioTest extends ScenarioSupport {
     void listsSparseAccountsInPages() {
         driver.createTraders(
                 IntStream.rangeClosed(1, 1_002)
-                        .mapToObj(index -> index * 50_000)
+                        .mapToObj(index -> index * 30_000)
                         .toList(),
                 7);
 
-        AccountsReplyDecoder first = executor.answerQuery(0, Queries.encodeAccountsQuery(1_000, 1_001 * 50_000))
+        AccountsReplyDecoder first = executor.answerQuery(0, Queries.encodeAccountsQuery(1_000, 1_001 * 30_000))
                 .decodeAs(AccountsReplyDecoder.class);
         AccountsReplyDecoder last = executor.answerQuery(
-                        0, Queries.encodeAccountsQuery(first.nextAccountId(), 1_001 * 50_000))
+                        0, Queries.encodeAccountsQuery(first.nextAccountId(), 1_001 * 30_000))
                 .decodeAs(AccountsReplyDecoder.class);
 
         assertThat(first.accounts().count()).isEqualTo(1_000);
         assertThat(last.nextAccountId()).isEqualTo(-1);
         AccountsReplyDecoder.AccountsDecoder row = last.accounts().next();
         assertThat(row.count()).isEqualTo(1);
-        assertThat(row.accountId()).isEqualTo(1_001 * 50_000);
+        assertThat(row.accountId()).isEqualTo(1_001 * 30_000);
         assertThat(row.equity()).isEqualTo(7);
     }
 

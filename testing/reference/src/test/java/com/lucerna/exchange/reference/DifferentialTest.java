@@ -105,6 +105,8 @@ final class DifferentialTest {
                                 MarginReason.SETTING,
                                 MarginReason.AUTOMATIC,
                                 MarginReason.REQUESTED,
+                                ResultCode.SIGNATURE_REQUIRED,
+                                ResultCode.STALE_NONCE,
                                 ResultCode.TRADING_BLOCKED,
                                 ResultCode.REDUCE_ONLY_REQUIRED,
                                 ResultCode.ORDER_NOTIONAL_LIMIT,

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.KeyQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerAction;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.TradingState;
@@ -89,6 +90,24 @@ final class OwnerCommandGenerator {
                                 ? TradingState.ACTIVE
                                 : draws.pickOne(TradingState.REDUCE_ONLY, TradingState.BLOCKED));
         };
+    }
+
+    EncodedMessage drawSignedRequest(int ownerId, long timeMs, int otherId) {
+        List<Integer> accountIds = new ArrayList<>(List.of(ownerId));
+        List<Integer> keyIds = new ArrayList<>(readOwner(ownerId, accountIds).keySet());
+        keyIds.add(ownerId);
+        OwnerAction action = OwnerAction.get((short) draws.drawInt(0, 3));
+        return draws.corruptMessage(OwnerCommands.signOwnerRequest(
+                ownerId,
+                timeMs + draws.drawInt(0, 50),
+                action,
+                request -> request.accountId(drawId(accountIds, otherId))
+                        .targetId(drawId(action == OwnerAction.REVOKE_KEY ? keyIds : accountIds, otherId))
+                        .amount(amounts.drawCashAmount())
+                        .publicKey(0, (short) draws.drawInt(0, 1))
+                        .scopes()
+                        .read(true)
+                        .trade(true)));
     }
 
     private int drawId(List<Integer> ids, int otherId) {

@@ -97,6 +97,10 @@ final class RandomHistory {
     private final boolean isCalm;
     private final boolean hasExtendedInputs;
     private final int ownerCount;
+
+    /** A trader whose account has an owner key, in every second history with owners. */
+    private final Optional<Client> keyHolder;
+
     private final OwnerCommandGenerator ownerGenerator;
     private final boolean hasMakers;
     private final boolean hasMargins;
@@ -118,6 +122,8 @@ final class RandomHistory {
         this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
         this.executor = executor;
         this.ownerCount = seed >= OWNER_SEED_OFFSET ? 2 : 0;
+        this.keyHolder = Optional.of(new Client(Limits.FIRST_OWNER_KEY_ID, Limits.FIRST_OWNER_KEY_ID, 0))
+                .filter(_ -> ownerCount > 0 && seed % 2 == 0);
         this.ownerGenerator = new OwnerCommandGenerator(draws, generator, executor);
         this.coverage = coverage;
         this.hasMakers = seed >= MAKER_SEED_OFFSET;
@@ -209,6 +215,11 @@ final class RandomHistory {
                     accountId,
                     draws.drawChance(0.15) ? generator.getAmpleCash() : generator.drawCashAmount()));
         }
+        keyHolder.ifPresent(client -> {
+            clients.add(client);
+            inputs.add(OwnerCommands.encodeOwnerDeposit(
+                    ++depositNumber, client.accountId, generator.getAmpleCash(), OwnerCommands.OWNER_KEY));
+        });
         traders.addAll(clients.subList(1, clients.size()));
         oracles.addAll(traders.subList(0, Math.min(traders.size(), draws.pickOne(1, 1, 2, 3, 20))));
         inputs.add(Inputs.encodeDeposit(
@@ -280,7 +291,8 @@ final class RandomHistory {
     }
 
     private EncodedMessage drawOwnerInput() {
-        Client owner = clients.get(draws.drawInt(1, ownerCount));
+        Client owner =
+                keyHolder.filter(_ -> draws.drawChance(0.4)).orElseGet(() -> clients.get(draws.drawInt(1, ownerCount)));
         ownerGenerator.readCreatedKeys(owner.accountId).forEach((keyId, accountId) -> {
             if (traders.stream().noneMatch(trader -> trader.keyId == keyId)) {
                 clients.add(new Client(keyId, accountId, draws.pickOne(0, Limits.FIRST_WEB_SLOT)));
@@ -304,7 +316,9 @@ final class RandomHistory {
                         ++adminSequence,
                         EncodedMessage.joinList(List.of(draws.corruptMessage(
                                 ownerGenerator.drawFeeCommand(draws.pickOne(owner.accountId, drawAccountId()))))))
-                : ownerGenerator.drawCommand(owner.accountId, owner.keyId, drawAccountId());
+                : Limits.isOwnerKeyId(owner.keyId) && draws.drawChance(0.6)
+                        ? ownerGenerator.drawSignedRequest(owner.accountId, timeMs, drawAccountId())
+                        : ownerGenerator.drawCommand(owner.accountId, owner.keyId, drawAccountId());
         return encodeRequests(sender, Collections.nCopies(draws.pickOne(1, 1, 1, 2), command));
     }
 

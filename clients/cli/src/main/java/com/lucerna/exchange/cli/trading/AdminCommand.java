@@ -73,7 +73,8 @@ public final class AdminCommand implements Subcommand {
         }
 
         final String addKey(ExchangeStatistics statistics, int accountId, AdminCommands commands) {
-            int keyId = Math.max(statistics.maxKeyId() + 1, loadHistory().firstKeyId());
+            int keyId = Limits.skipOwnerKeyIds(
+                    Math.max(statistics.maxKeyId() + 1, loadHistory().firstKeyId()));
             commands.issueKey(
                     keyId, accountId, scopes.isEmpty() ? Set.of(Scope.READ, Scope.TRADE) : Set.copyOf(scopes));
             ApiKey key = DeploymentClients.deriveApiKey(deploymentOption.loadDeployment(), keyId);
@@ -112,7 +113,7 @@ public final class AdminCommand implements Subcommand {
             int accountId = Math.max(
                     statistics.nextAccountId(),
                     firstAccountId > statistics.maxAccountId() && firstAccountId <= EngineLimits.MAX_ID
-                            ? firstAccountId
+                            ? Limits.skipOwnerKeyIds(firstAccountId)
                             : 0);
             return addKey(statistics, accountId, commands.setAccount(accountId, 0, 0));
         }

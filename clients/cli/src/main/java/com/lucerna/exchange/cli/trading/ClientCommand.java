@@ -80,6 +80,9 @@ abstract class ClientCommand implements Callable<Integer> {
     String explainRejection(CommandResult result) {
         return switch (result.code()) {
             case NOT_PERMITTED -> "; key " + getKeyId() + " lacks the scope for this command";
+            case SIGNATURE_REQUIRED -> "; the account has an owner key, which must sign this with --private-key";
+            case STALE_NONCE ->
+                "; a later request of the owner key has executed, or this host's clock is off by a minute";
             case NO_MARK_PRICE -> "; the market needs an index price, see 'lucerna price'";
             case INSUFFICIENT_MARGIN -> "; see 'lucerna account' and 'lucerna deposit'";
             default -> "";

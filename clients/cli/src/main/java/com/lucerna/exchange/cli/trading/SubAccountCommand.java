@@ -6,8 +6,11 @@ import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.math.BigDecimal;
@@ -80,12 +83,15 @@ public final class SubAccountCommand implements Subcommand {
 
         @Override
         int runOwnerCommand(ExchangeClient client, OwnerState owner) {
-            CommandResult result = client.execute(new Commands()
-                    .transferCash(
-                            resolveAccount(owner, source),
-                            resolveAccount(owner, target),
-                            Decimals.toCashUnits(amount),
-                            clientTransferId));
+            if (Limits.isOwnerKeyId(getKeyId()) && !clientTransferId.isEmpty()) {
+                throw new UserInputException("--client-id does not apply to an owner key");
+            }
+            int sourceId = resolveAccount(owner, source);
+            int targetId = resolveAccount(owner, target);
+            long cashUnits = Decimals.toCashUnits(amount);
+            CommandResult result = client.execute(selectCommand(
+                    OwnerRequest.transferCash(sourceId, targetId, cashUnits),
+                    new Commands().transferCash(sourceId, targetId, cashUnits, clientTransferId)));
             return reportResult(
                     result,
                     "transfer=" + result.value() + (result.retryFlag() == Flag.YES ? " had executed already" : ""));

@@ -1,9 +1,11 @@
 package com.lucerna.exchange.cli.trading;
 
 import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeStatistics;
+import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.config.Subcommand;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -21,7 +23,9 @@ public final class WithdrawCommand extends TraderCommand implements Subcommand {
         ExchangeStatistics statistics = client.getStatistics();
         long toAnchorMs = statistics.epochAnchorTimeMs() - statistics.timeMs();
         long remainingMs = Math.max(toAnchorMs, Math.floorMod(toAnchorMs, statistics.epochLengthMs()));
-        CommandResult result = client.withdraw(Decimals.toCashUnits(amount));
+        long cashUnits = Decimals.toCashUnits(amount);
+        CommandResult result =
+                client.execute(selectCommand(OwnerRequest.withdrawCash(cashUnits), new Commands().withdraw(cashUnits)));
         return reportResult(
                 result,
                 "withdrew " + amount.toPlainString() + "; the lifetime total is "

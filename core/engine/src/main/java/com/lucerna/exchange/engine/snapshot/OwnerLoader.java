@@ -5,10 +5,11 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.FeeTierRecord;
 import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
+import com.lucerna.exchange.engine.state.PublicKeyRecord;
 import com.lucerna.exchange.engine.state.RiskControlRecord;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 
-/** Loads the next record of the sections of margin settings, fee tiers, members and risk controls. */
+/** Loads the next record of the sections of margin settings, fee tiers, members, risk controls and public keys. */
 final class OwnerLoader {
     private OwnerLoader() {}
 
@@ -66,5 +67,14 @@ final class OwnerLoader {
                 targetId);
         RiskControlRecord.CODEC.copyFields(
                 source, state.owners.claimControl(RiskControlRecord.getLevel(source), targetId));
+    }
+
+    static void loadPublicKey(ExchangeState state, ChunkBuffer buffer) {
+        long source = buffer.decodeRecord();
+        int keyId = PublicKeyRecord.KEY_ID.get(source);
+        long key = state.sessions.findKey(keyId);
+        buffer.checkField(
+                key != Table.NO_RECORD && state.sessions.findPublicKey(key) == Table.NO_RECORD, "keyId", keyId);
+        PublicKeyRecord.CODEC.copyFields(source, state.sessions.addPublicKey(key));
     }
 }

@@ -14,6 +14,7 @@ import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PublicKeyRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.engine.state.RiskControlRecord;
@@ -42,6 +43,7 @@ enum Section {
     FEE_TIER(20, FeeTierRecord.LAYOUT, FeeTierRecord.CODEC),
     MEMBER(21, MemberRecord.LAYOUT, MemberRecord.CODEC),
     RISK_CONTROL(22, RiskControlRecord.LAYOUT, RiskControlRecord.CODEC),
+    PUBLIC_KEY(24, PublicKeyRecord.LAYOUT, PublicKeyRecord.CODEC),
     /** One chunk without records, which shows that none is missing at the end. */
     END(11, new Layout("end", 32), new RecordCodec(List.of()));
 

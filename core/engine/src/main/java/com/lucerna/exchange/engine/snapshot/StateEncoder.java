@@ -18,6 +18,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PublicKeyRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.QuoteGroups;
 import com.lucerna.exchange.engine.state.RiskControlRecord;
@@ -44,6 +45,7 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable marginSettings;
     private final FrozenTable positions;
     private final FrozenTable keys;
+    private final FrozenTable publicKeys;
     private final FrozenTable feeTiers;
     private final FrozenTable members;
     private final FrozenTable riskControls;
@@ -82,6 +84,7 @@ public final class StateEncoder implements FrozenState {
         marginSettings = state.marginSettings.table.freezeTable(viewPosition);
         positions = state.accounts.positions.freezeTable(viewPosition);
         keys = state.sessions.keys.freezeTable(viewPosition);
+        publicKeys = state.sessions.publicKeys.freezeTable(viewPosition);
         feeTiers = state.feeTiers.table.freezeTable(viewPosition);
         members = state.owners.members.freezeTable(viewPosition);
         riskControls = state.owners.controls.freezeTable(viewPosition);
@@ -243,6 +246,8 @@ public final class StateEncoder implements FrozenState {
                         ID_PREFIX_BYTES,
                         control -> selectKey(
                                 RiskControlRecord.TARGET_ID.get(control) != 0, RiskControlRecord.getSortKey(control)));
+            case PUBLIC_KEY ->
+                new SortedRecordSource(publicKeys, scratch, ID_PREFIX_BYTES, PublicKeyRecord.KEY_ID::get);
             case END -> _ -> false;
         };
     }

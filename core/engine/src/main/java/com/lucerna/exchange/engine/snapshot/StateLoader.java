@@ -22,6 +22,7 @@ import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.StopSideRecord;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.QuoteLimits;
 import org.agrona.DirectBuffer;
 
@@ -104,6 +105,7 @@ public final class StateLoader implements AutoCloseable {
             case FEE_TIER -> OwnerLoader.loadFeeTier(state, buffer);
             case MEMBER -> OwnerLoader.loadMember(state, buffer);
             case RISK_CONTROL -> OwnerLoader.loadControl(state, buffer);
+            case PUBLIC_KEY -> OwnerLoader.loadPublicKey(state, buffer);
             case ACCOUNT_EXTENSION -> loadAccountExtension(buffer.decodeRecord());
             case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
         }
@@ -184,7 +186,11 @@ public final class StateLoader implements AutoCloseable {
         buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
         int creatorKeyId = KeyRecord.CREATOR_KEY_ID.get(source);
         buffer.checkField(
-                creatorKeyId == 0 || state.sessions.findKey(creatorKeyId) != NO_RECORD, "creatorKeyId", creatorKeyId);
+                creatorKeyId == 0
+                        || Limits.isOwnerKeyId(creatorKeyId)
+                        || state.sessions.findKey(creatorKeyId) != NO_RECORD,
+                "creatorKeyId",
+                creatorKeyId);
         KeyRecord.CODEC.copyFields(source, state.sessions.createKey(keyId, accountId, KeyRecord.SCOPES.get(source)));
         state.owners.indexKey(source);
     }

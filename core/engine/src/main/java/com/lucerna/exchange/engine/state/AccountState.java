@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.Limits;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
@@ -39,6 +40,8 @@ public final class AccountState {
 
     /** This count and the next id leave out the isolated accounts. */
     private int accountCount;
+
+    private int maxAssignedId;
 
     private int maxAccountId = -1;
 
@@ -102,6 +105,8 @@ public final class AccountState {
                 ? table.claimDistantRecord(accountId + 1)
                 : addAccountRecord(accountId);
         ids.addId(accountId);
+        maxAssignedId = Math.max(
+                maxAssignedId, accountId > EngineLimits.MAX_ID || Limits.isOwnerKeyId(accountId) ? 0 : accountId);
         AccountRecord.EXISTS.set(account, 1);
         AccountRecord.ACCOUNT_ID.set(account, accountId);
         AccountRecord.SCAN_LEVEL.set(account, ScanLevels.IDLE);
@@ -137,6 +142,11 @@ public final class AccountState {
 
     public long getInsuranceClaim(long account) {
         return AccountExtensionRecord.INSURANCE_CLAIM.get(getExtension(AccountRecord.ACCOUNT_ID.get(account)));
+    }
+
+    /** Returns the highest account id that is not reserved for owner keys. */
+    public int getMaxAssignedId() {
+        return maxAssignedId;
     }
 
     public int getAccountCount() {

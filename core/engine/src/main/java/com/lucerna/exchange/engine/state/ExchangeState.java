@@ -205,9 +205,10 @@ public final class ExchangeState {
 
     /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
     public int findNextAccountId() {
-        int accountId =
-                Math.min(accounts.getMaxAccountId() + 1, rules.getIdLimits().maxId());
-        while (accounts.hasAccount(accountId)) {
+        int accountId = Math.min(
+                Limits.skipOwnerKeyIds(accounts.getMaxAssignedId() + 1),
+                rules.getIdLimits().maxId());
+        while (accounts.hasAccount(accountId) || Limits.isOwnerKeyId(accountId)) {
             accountId--;
         }
         return accountId;

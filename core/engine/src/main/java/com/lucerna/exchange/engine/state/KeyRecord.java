@@ -38,6 +38,9 @@ public final class KeyRecord {
     /** Derived: the index of the {@link RiskControlRecord}, if there is one. */
     static final Field.Int32 CONTROL = LAYOUT.addInt32("control");
 
+    /** Derived: the index of the {@link PublicKeyRecord}, if there is one. */
+    static final Field.Int32 PUBLIC_KEY = LAYOUT.addInt32("publicKey");
+
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     KEY_ID,
                     ACCOUNT_ID,

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import java.util.stream.LongStream;
 
@@ -69,6 +70,12 @@ public final class Owners {
 
     public boolean isSubAccount(int accountId) {
         return accounts.hasAccount(accountId) && getOwnerId(accountId) != accountId;
+    }
+
+    /** Returns whether the owner of an existing account has an owner key. */
+    public boolean hasOwnerKey(int accountId) {
+        int ownerId = getOwnerId(accountId);
+        return Limits.isOwnerKeyId(ownerId) && sessions.findKey(ownerId) != NO_RECORD;
     }
 
     /** Returns whether {@code accountId} is the owner or one of its sub-accounts. */
@@ -181,16 +188,21 @@ public final class Owners {
     public void indexKey(long key) {
         if (KeyRecord.CREATOR_KEY_ID.get(key) != 0 && KeyRecord.IS_REVOKED.get(key) == 0) {
             int keyId = KeyRecord.KEY_ID.get(key);
-            keysByOwner.addEntry(getAccountId(RiskLevel.KEY, KeyRecord.CREATOR_KEY_ID.get(key)), keyId, keyId);
+            keysByOwner.addEntry(getCreatorAccountId(key), keyId, keyId);
         }
     }
 
     /** Must accompany the revocation of a key. Its control stays, because its stops can still fire. */
     public void removeKey(long key) {
         if (KeyRecord.CREATOR_KEY_ID.get(key) != 0) {
-            keysByOwner.removeEntry(
-                    getAccountId(RiskLevel.KEY, KeyRecord.CREATOR_KEY_ID.get(key)), KeyRecord.KEY_ID.get(key));
+            keysByOwner.removeEntry(getCreatorAccountId(key), KeyRecord.KEY_ID.get(key));
         }
+    }
+
+    /** A snapshot has an owner key after the keys that it created. */
+    private int getCreatorAccountId(long key) {
+        int creatorKeyId = KeyRecord.CREATOR_KEY_ID.get(key);
+        return Limits.isOwnerKeyId(creatorKeyId) ? creatorKeyId : getAccountId(RiskLevel.KEY, creatorKeyId);
     }
 
     /** Returns the records of an owner's sub-accounts, by account id. */

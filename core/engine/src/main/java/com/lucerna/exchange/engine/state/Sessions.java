@@ -7,10 +7,12 @@ import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.Limits;
 
 /** API keys and their sessions. */
 public final class Sessions {
     public final Table keys;
+    public final Table publicKeys;
     public final IdSet keyIds;
     public final Table table;
     public final StoredResults results;
@@ -20,6 +22,7 @@ public final class Sessions {
 
     private final long sessionsAddress;
     private int keyCount;
+    private int maxAssignedKeyId;
     /** Whether a key has ever had the risk or manage scope. */
     boolean hasOwnerScopes;
 
@@ -28,6 +31,7 @@ public final class Sessions {
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
         table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_SESSIONS);
+        publicKeys = new Table(store, PublicKeyRecord.LAYOUT, EngineLimits.MAX_ID);
         keyIds = new IdSet(store, "key ids", EngineLimits.MAX_ID);
         results = new StoredResults(store);
         connectedIds = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_SESSIONS));
@@ -53,8 +57,27 @@ public final class Sessions {
         KeyRecord.SCOPES.set(key, scopes);
         keyIds.addId(keyId);
         keyCount++;
+        maxAssignedKeyId = Math.max(maxAssignedKeyId, Limits.isOwnerKeyId(keyId) ? 0 : keyId);
         hasOwnerScopes |= (scopes & (KeyRecord.RISK_SCOPE | KeyRecord.MANAGE_SCOPE)) != 0;
         return key;
+    }
+
+    /** Returns the {@link PublicKeyRecord} of a key, or no record. */
+    public long findPublicKey(long key) {
+        return publicKeys.findRecord(KeyRecord.PUBLIC_KEY.get(key));
+    }
+
+    /** Returns the writable {@link PublicKeyRecord} of a key that has none yet. */
+    public long addPublicKey(long key) {
+        long record = publicKeys.allocateRecord();
+        PublicKeyRecord.KEY_ID.set(record, KeyRecord.KEY_ID.get(key));
+        KeyRecord.PUBLIC_KEY.set(key, publicKeys.getIndex(record));
+        return record;
+    }
+
+    /** Returns the highest key id that is not reserved for owner keys. */
+    public int getMaxAssignedKeyId() {
+        return maxAssignedKeyId;
     }
 
     public int getKeyCount() {
@@ -132,7 +155,10 @@ public final class Sessions {
     }
 
     long getLiveBytes() {
-        return (long) keyCount * KeyRecord.LAYOUT.getRecordBytes() + table.getLiveBytes() + results.getLiveBytes();
+        return (long) keyCount * KeyRecord.LAYOUT.getRecordBytes()
+                + publicKeys.getLiveBytes()
+                + table.getLiveBytes()
+                + results.getLiveBytes();
     }
 
     /** Sets what a late disconnect of the session's previous connection needs. Both values are 0 if it needs nothing. */

@@ -21,6 +21,7 @@ import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.OutputRecord;
@@ -139,7 +140,7 @@ final class Administration {
                 setAccountLimits(input.wrapDecoder(new SetAccountLimitsDecoder(), message));
             case IssueKeyDecoder.TEMPLATE_ID -> keys.issueKey(input.wrapDecoder(new IssueKeyDecoder(), message));
             case RevokeKeyDecoder.TEMPLATE_ID ->
-                keys.revokeKey(
+                keys.revokeIssuedKey(
                         input.wrapDecoder(new RevokeKeyDecoder(), message).keyId(), senderKeyId);
             case SetMarketDecoder.TEMPLATE_ID -> listing.setMarket(input.wrapDecoder(new SetMarketDecoder(), message));
             case SetMarketModeDecoder.TEMPLATE_ID ->
@@ -173,6 +174,9 @@ final class Administration {
     private ResultCode setAccount(SetAccountDecoder command) {
         checkField(
                 SetAccountDecoder.accountIdId(), state.getRules().getIdLimits().isValidAccountId(command.accountId()));
+        checkField(
+                SetAccountDecoder.accountIdId(),
+                !Limits.isOwnerKeyId(command.accountId()) || state.accounts.hasAccount(command.accountId()));
         // An owner may have taken the id that the administrator chose for another trader.
         return state.owners.isSubAccount(command.accountId())
                 ? ResultCode.ALREADY_EXISTS

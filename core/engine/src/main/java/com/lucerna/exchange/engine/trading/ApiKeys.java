@@ -4,13 +4,14 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
 
 import com.lucerna.exchange.engine.KeyListener;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
-import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -38,13 +39,18 @@ final class ApiKeys {
     }
 
     ResultCode issueKey(IssueKeyDecoder command) {
-        checkField(IssueKeyDecoder.keyIdId(), state.getRules().getIdLimits().isValidKeyId(command.keyId()));
+        checkField(
+                IssueKeyDecoder.keyIdId(),
+                state.getRules().getIdLimits().isValidKeyId(command.keyId()) && !Limits.isOwnerKeyId(command.keyId()));
         checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         if (state.sessions.findKey(command.keyId()) != NO_RECORD) {
             return ResultCode.ALREADY_EXISTS;
         }
         if (!state.accounts.hasAccount(command.accountId())) {
             return ResultCode.UNKNOWN_ACCOUNT;
+        }
+        if (state.owners.hasOwnerKey(command.accountId())) {
+            return ResultCode.SIGNATURE_REQUIRED;
         }
         if (state.sessions.getKeyCount() >= state.getRules().getIdLimits().maxKeyCount()) {
             return ResultCode.LIMIT_EXCEEDED;
@@ -55,25 +61,24 @@ final class ApiKeys {
         return ResultCode.OK;
     }
 
-    ResultCode createOwnedKey(long session, CreateKeyDecoder command, CommandResult result) {
+    ResultCode createOwnedKey(long session, int accountId, int scopes, int minId, CommandResult result) {
         int ownerId = SessionRecord.ACCOUNT_ID.get(session);
-        if (!state.owners.ownsAccount(ownerId, command.accountId())) {
+        if (!state.owners.ownsAccount(ownerId, accountId)) {
             return ResultCode.UNKNOWN_ACCOUNT;
         }
-        int scopes = command.scopes().getRaw();
         int grantableScopes = SessionRecord.SCOPES.get(session)
-                & (KeyRecord.READ_SCOPE
-                        | KeyRecord.TRADE_SCOPE
-                        | (command.accountId() == ownerId ? KeyRecord.RISK_SCOPE : 0));
+                & (KeyRecord.READ_SCOPE | KeyRecord.TRADE_SCOPE | (accountId == ownerId ? KeyRecord.RISK_SCOPE : 0));
         checkField(CreateKeyDecoder.scopesId(), scopes != 0 && (scopes & ~grantableScopes) == 0);
-        int keyId = Math.max(state.sessions.getMaxKeyId() + 1, command.minId());
-        if (!Sessions.isValidKeyId(keyId)
-                || MemberRecord.CREATED_KEY_COUNT.get(state.owners.getMember(ownerId)) >= MAX_CREATED_KEYS_PER_OWNER
+        int keyId = Limits.skipOwnerKeyIds(Math.max(state.sessions.getMaxAssignedKeyId() + 1, minId));
+        boolean hasOwnerKey = state.owners.hasOwnerKey(ownerId);
+        if (keyId > (hasOwnerKey ? OwnerKeyQuotas.MAX_ASSIGNED_ID : EngineLimits.MAX_ID)
+                || MemberRecord.CREATED_KEY_COUNT.get(state.owners.getMember(ownerId))
+                        >= (hasOwnerKey ? OwnerKeyQuotas.MAX_CREATED_KEYS : MAX_CREATED_KEYS_PER_OWNER)
                 || state.owners.listCreatedKeys(ownerId).count() >= MAX_UNREVOKED_KEYS_PER_OWNER) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         MemberRecord.CREATED_KEY_COUNT.add(state.owners.claimMember(ownerId), 1);
-        long key = state.sessions.createKey(keyId, command.accountId(), scopes);
+        long key = state.sessions.createKey(keyId, accountId, scopes);
         KeyRecord.CREATOR_KEY_ID.set(key, SessionRecord.KEY_ID.get(session));
         state.owners.indexKey(key);
         listener.onKeyChanged(keyId, false);
@@ -91,7 +96,15 @@ final class ApiKeys {
                 : ResultCode.NOT_PERMITTED;
     }
 
-    ResultCode revokeKey(int keyId, int senderKeyId) {
+    /** The administrator cannot change the keys of an account that has an owner key. */
+    ResultCode revokeIssuedKey(int keyId, int senderKeyId) {
+        long key = state.sessions.findKey(keyId);
+        return key != NO_RECORD && state.owners.hasOwnerKey(KeyRecord.ACCOUNT_ID.get(key))
+                ? ResultCode.SIGNATURE_REQUIRED
+                : revokeKey(keyId, senderKeyId);
+    }
+
+    private ResultCode revokeKey(int keyId, int senderKeyId) {
         long key = state.sessions.findKey(keyId);
         if (key == NO_RECORD || KeyRecord.IS_REVOKED.get(key) != 0) {
             return ResultCode.UNKNOWN_KEY;

@@ -27,6 +27,7 @@ import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerDepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
@@ -46,6 +47,7 @@ public final class BatchExecutor {
     private final RiskScan riskScan;
     private final Connections connections;
     private final ApiKeys keys;
+    private final OwnerKeys ownerKeys;
     private final RequestSequencer sequencer;
     private final SteadyTimeInputDecoder steadyTime = new SteadyTimeInputDecoder();
     private final ClockInputDecoder clock = new ClockInputDecoder();
@@ -81,6 +83,7 @@ public final class BatchExecutor {
         connections = new Connections(state, context.events);
 
         keys = new ApiKeys(state, connections, oracle);
+        ownerKeys = new OwnerKeys(state, context, verifier, keys);
         var administration =
                 new Administration(state, context.events, context.input, verifier, keys, oracle, funding, modes);
         CommandDispatcher dispatcher = new CommandDispatcher(
@@ -93,7 +96,7 @@ public final class BatchExecutor {
                 oracle,
                 triggers,
                 administration,
-                new OwnerCommands(state, context, keys),
+                new OwnerCommands(state, context, keys, ownerKeys),
                 new MarginCommands(state, context.margin, context.ledger, context.events, context.result),
                 context.isolatedMargin,
                 context.entryChecks.risk,
@@ -241,6 +244,7 @@ public final class BatchExecutor {
             case MemoryPressureInputDecoder.TEMPLATE_ID -> state.hasMemoryPressure = true;
             case DepositInputDecoder.TEMPLATE_ID ->
                 context.ledger.creditDeposit(context.input.wrapDecoder(deposit, message));
+            case OwnerDepositInputDecoder.TEMPLATE_ID -> ownerKeys.creditDeposit(message);
             case ShardLostInputDecoder.TEMPLATE_ID -> {
                 connections.endSessionsOfShard(
                         context.input.wrapDecoder(shardLost, message).shardId(), 0);

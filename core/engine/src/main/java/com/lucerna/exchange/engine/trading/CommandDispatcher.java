@@ -31,6 +31,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
@@ -47,6 +48,7 @@ import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.util.Arrays;
 
 /** Checks a command's format and its key's scope, and passes it to its rules. */
@@ -166,6 +168,10 @@ final class CommandDispatcher {
     }
 
     private ResultCode executeRareCommand(long session, int accountId, long message) {
+        if (Limits.isOwnerKeyId(SessionRecord.KEY_ID.get(session))
+                && needsSignature(WireFields.TEMPLATE_ID.get(message))) {
+            return ResultCode.SIGNATURE_REQUIRED;
+        }
         return switch (WireFields.TEMPLATE_ID.get(message)) {
             case CancelMatchingOrderDecoder.TEMPLATE_ID -> orders.cancelMatchingOrder(accountId, message);
             case AmendMatchingOrderDecoder.TEMPLATE_ID -> orders.amendMatchingOrder(accountId, message);
@@ -220,16 +226,25 @@ final class CommandDispatcher {
         };
     }
 
+    /** Returns whether an owner key must send an OwnerRequest in place of this command. */
+    private static boolean needsSignature(int templateId) {
+        int scope = getRequiredScope(templateId);
+        return (scope == KeyRecord.WITHDRAW_SCOPE || scope == KeyRecord.MANAGE_SCOPE)
+                && templateId != OwnerRequestDecoder.TEMPLATE_ID
+                && templateId != CreateSubAccountDecoder.TEMPLATE_ID;
+    }
+
     private static int getRequiredScope(int templateId) {
         return switch (templateId) {
             case UpdateListenKeyDecoder.TEMPLATE_ID -> KeyRecord.READ_SCOPE;
-            case WithdrawDecoder.TEMPLATE_ID -> KeyRecord.WITHDRAW_SCOPE;
+            case WithdrawDecoder.TEMPLATE_ID, WithdrawOnceDecoder.TEMPLATE_ID -> KeyRecord.WITHDRAW_SCOPE;
             case ReportPricesDecoder.TEMPLATE_ID -> KeyRecord.ORACLE_SCOPE;
             case AdministerDecoder.TEMPLATE_ID -> KeyRecord.ADMIN_SCOPE;
             case SetTradingStateDecoder.TEMPLATE_ID, SetRiskLimitsDecoder.TEMPLATE_ID -> KeyRecord.RISK_SCOPE;
             case CreateSubAccountDecoder.TEMPLATE_ID,
                     CreateKeyDecoder.TEMPLATE_ID,
                     DeleteKeyDecoder.TEMPLATE_ID,
+                    OwnerRequestDecoder.TEMPLATE_ID,
                     TransferDecoder.TEMPLATE_ID -> KeyRecord.MANAGE_SCOPE;
             default -> KeyRecord.TRADE_SCOPE;
         };

@@ -66,6 +66,7 @@ final class Connections {
         }
         long session = sessions.findSessionOfKey(key, login.slot());
         long connectionNumber = session == NO_RECORD ? 0 : SessionRecord.CONNECTION_NUMBER.get(session);
+        boolean hasQuota = session == NO_RECORD && state.owners.hasOwnerKey(KeyRecord.ACCOUNT_ID.get(key));
         boolean isRepeat = session != NO_RECORD
                 && isConnected(session)
                 && login.connectionNumber() == connectionNumber
@@ -74,10 +75,15 @@ final class Connections {
             acceptLogin(login, subAccountId, shardId, session);
         } else if (login.connectionNumber() <= connectionNumber) {
             beginLoginOutput(login, shardId, LoginStatus.STALE_CONNECTION).connectionNumber(connectionNumber);
-        } else if (session == NO_RECORD && KeyRecord.SESSION_COUNT.get(key) >= EngineLimits.MAX_SESSIONS_PER_KEY) {
+        } else if (session == NO_RECORD
+                && KeyRecord.SESSION_COUNT.get(key)
+                        >= (hasQuota ? OwnerKeyQuotas.MAX_SESSIONS_PER_KEY : EngineLimits.MAX_SESSIONS_PER_KEY)) {
             beginLoginOutput(login, shardId, LoginStatus.WRONG_SLOT);
         } else if (session == NO_RECORD
-                && sessions.getSessionCount() >= state.getRules().getIdLimits().maxSessionCount()) {
+                && sessions.getSessionCount()
+                        >= (hasQuota
+                                ? OwnerKeyQuotas.MAX_SESSIONS
+                                : state.getRules().getIdLimits().maxSessionCount())) {
             beginLoginOutput(login, shardId, LoginStatus.UNAVAILABLE);
         } else {
             connectSession(

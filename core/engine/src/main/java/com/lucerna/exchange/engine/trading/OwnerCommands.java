@@ -4,7 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.AccountState;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.IdempotencyTable;
@@ -24,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
@@ -31,8 +32,10 @@ import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** The commands with which an owner manages its sub-accounts, keys and risk controls. */
 final class OwnerCommands {
@@ -45,8 +48,10 @@ final class OwnerCommands {
     private final OrderRemover remover;
     private final CommandResult result;
     private final ApiKeys keys;
+    private final OwnerKeys ownerKeys;
 
-    OwnerCommands(ExchangeState state, ExecutionContext context, ApiKeys keys) {
+    OwnerCommands(ExchangeState state, ExecutionContext context, ApiKeys keys, OwnerKeys ownerKeys) {
+        this.ownerKeys = ownerKeys;
         this.state = state;
         this.keys = keys;
         owners = state.owners;
@@ -59,15 +64,29 @@ final class OwnerCommands {
     /** Handles a well-formed command whose scope the session has. */
     ResultCode executeCommand(long session, long message) {
         int ownerId = SessionRecord.ACCOUNT_ID.get(session);
-        if (ownerId <= Limits.FEE_ACCOUNT_ID || owners.isSubAccount(ownerId)) {
+        if (WireFields.TEMPLATE_ID.get(message) != WithdrawOnceDecoder.TEMPLATE_ID
+                && (ownerId <= Limits.FEE_ACCOUNT_ID || owners.isSubAccount(ownerId))) {
             return ResultCode.NOT_PERMITTED;
         }
         try {
             return switch (WireFields.TEMPLATE_ID.get(message)) {
                 case CreateSubAccountDecoder.TEMPLATE_ID ->
                     createSubAccount(ownerId, input.wrapDecoder(new CreateSubAccountDecoder(), message));
-                case CreateKeyDecoder.TEMPLATE_ID ->
-                    keys.createOwnedKey(session, input.wrapDecoder(new CreateKeyDecoder(), message), result);
+                case CreateKeyDecoder.TEMPLATE_ID -> {
+                    CreateKeyDecoder command = input.wrapDecoder(new CreateKeyDecoder(), message);
+                    yield keys.createOwnedKey(
+                            session, command.accountId(), command.scopes().getRaw(), command.minId(), result);
+                }
+                case OwnerRequestDecoder.TEMPLATE_ID -> ownerKeys.executeRequest(session, message);
+                case WithdrawOnceDecoder.TEMPLATE_ID -> {
+                    WithdrawOnceDecoder command = input.wrapDecoder(new WithdrawOnceDecoder(), message);
+                    checkField(WithdrawOnceDecoder.clientTransferIdId(), input.loadClientOrderId(message) != NO_RECORD);
+                    yield executeOnce(
+                            ownerId,
+                            message,
+                            command.clientTransferIdLength(),
+                            () -> ledger.withdrawCash(state.accounts.getAccount(ownerId), command.amount(), result));
+                }
                 case DeleteKeyDecoder.TEMPLATE_ID ->
                     keys.revokeOwnedKey(
                             session,
@@ -98,9 +117,12 @@ final class OwnerCommands {
                 return ResultCode.ALREADY_EXISTS;
             }
         }
-        int accountId =
-                command.minId() > state.accounts.getMaxAccountId() ? command.minId() : state.findNextAccountId();
-        if (subAccounts.length >= MAX_SUB_ACCOUNTS || !AccountState.isValidId(accountId)) {
+        int accountId = command.minId() > state.accounts.getMaxAssignedId()
+                ? Limits.skipOwnerKeyIds(command.minId())
+                : state.findNextAccountId();
+        boolean hasOwnerKey = owners.hasOwnerKey(ownerId);
+        if (subAccounts.length >= (hasOwnerKey ? OwnerKeyQuotas.MAX_SUB_ACCOUNTS : MAX_SUB_ACCOUNTS)
+                || accountId > (hasOwnerKey ? OwnerKeyQuotas.MAX_ASSIGNED_ID : EngineLimits.MAX_ID)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         long ownerAccount = state.accounts.getAccount(ownerId);
@@ -123,6 +145,20 @@ final class OwnerCommands {
         int idLength = command.clientTransferIdLength();
         checkField(
                 TransferDecoder.clientTransferIdId(), idLength == 0 || input.loadClientOrderId(message) != NO_RECORD);
+        return executeOnce(ownerId, message, idLength, () -> {
+            ResultCode code = ledger.transferCash(
+                    state.accounts.getAccount(command.sourceAccountId()),
+                    state.accounts.getAccount(command.targetAccountId()),
+                    command.amount());
+            if (code == ResultCode.OK) {
+                result.setValue(MemberRecord.TRANSFER_COUNT.add(owners.claimMember(ownerId), 1));
+            }
+            return code;
+        });
+    }
+
+    /** Runs {@code action} unless the client id that ends {@code message} has had a success, whose result it then repeats. */
+    private ResultCode executeOnce(int ownerId, long message, int idLength, Supplier<ResultCode> action) {
         long idHash = IdempotencyTable.hashRequest(WireFields.getTail(message) + Byte.BYTES, idLength);
         long requestHash = IdempotencyTable.hashRequest(message, WireFields.ITEM_LENGTH.get(message));
         long entry = state.idempotency.findTransfer(ownerId, idHash);
@@ -138,16 +174,9 @@ final class OwnerCommands {
                 || (idLength > 0 && !state.idempotency.hasRoomForOrderlessEntry(ownerId, state.hasMemoryPressure))) {
             return ResultCode.LIMIT_EXCEEDED;
         }
-        ResultCode code = ledger.transferCash(
-                state.accounts.getAccount(command.sourceAccountId()),
-                state.accounts.getAccount(command.targetAccountId()),
-                command.amount());
-        if (code == ResultCode.OK) {
-            long transferNumber = MemberRecord.TRANSFER_COUNT.add(owners.claimMember(ownerId), 1);
-            result.setValue(transferNumber);
-            if (idLength > 0) {
-                state.idempotency.addTransfer(ownerId, idHash, requestHash, transferNumber);
-            }
+        ResultCode code = action.get();
+        if (code == ResultCode.OK && idLength > 0) {
+            state.idempotency.addTransfer(ownerId, idHash, requestHash, result.getValue());
         }
         return code;
     }

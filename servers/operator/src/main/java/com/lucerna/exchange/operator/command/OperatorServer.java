@@ -90,6 +90,7 @@ final class OperatorServer {
                 rulesVersion -> Engines.startRestore(OperatorNode.SIGNATURE_VERIFIER, rulesVersion),
                 Thread.ofPlatform().name("snapshot-preload").daemon()::start);
         WarmUp.startCompilerWarmUp();
+        OperatorNode.SIGNATURE_VERIFIER.startThreads();
 
         LogSettings logSettings = OperatorLog.loadSettings(deployment);
         // Loading the cryptography takes about as long as validating the log.

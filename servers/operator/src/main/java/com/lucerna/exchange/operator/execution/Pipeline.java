@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.execution;
 
 import com.lucerna.exchange.engine.OutputBuffer;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class Pipeline {
     private final Accounting accounting = new Accounting();
 
     private static final class Accounting {
+        Consumer<Slot> entryListener = _ -> {};
         long hashedCount;
         long reclaimedCount;
         long submittedInputBytes;
@@ -56,6 +58,11 @@ public final class Pipeline {
     /** Returns the side channel for entries that cannot be submitted yet. */
     public PrefetchHints getHints() {
         return hints;
+    }
+
+    /** Shows each entry to {@code listener} on the consensus agent's thread, before the engine can execute it. */
+    public void setEntryListener(Consumer<Slot> listener) {
+        accounting.entryListener = listener;
     }
 
     public boolean canSubmit() {
@@ -89,6 +96,7 @@ public final class Pipeline {
     public void markSubmitted(Slot slot) {
         if (slot.kind == Slot.Kind.ENTRY) {
             accounting.unhashedInputBytes += slot.inputLength;
+            accounting.entryListener.accept(slot);
         }
         submitted.increment();
     }

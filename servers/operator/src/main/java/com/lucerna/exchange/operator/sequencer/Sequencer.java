@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.execution.Pipeline;
@@ -18,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerDepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputEncoder;
 import com.lucerna.exchange.replication.state.ClusterState;
@@ -287,11 +289,21 @@ public final class Sequencer {
         }
         for (RegistryFeed.Deposit deposit : deposits) {
             if (deposit.number() == queuedDepositNumber + 1) {
-                ownInputs.end(ownInputs
-                        .begin(depositEncoder)
-                        .depositNumber(++queuedDepositNumber)
-                        .accountId(deposit.accountId())
-                        .amount(deposit.amount()));
+                VerifyingKey ownerKey = deposit.ownerKey();
+                ownInputs.end(
+                        ownerKey == null
+                                ? ownInputs
+                                        .begin(depositEncoder)
+                                        .depositNumber(deposit.number())
+                                        .accountId(deposit.accountId())
+                                        .amount(deposit.amount())
+                                : ownInputs
+                                        .begin(new OwnerDepositInputEncoder())
+                                        .depositNumber(deposit.number())
+                                        .accountId(deposit.accountId())
+                                        .amount(deposit.amount())
+                                        .putOwnerKey(ownerKey.toBytes(), 0, VerifyingKey.LENGTH_BYTES));
+                queuedDepositNumber++;
                 // The queue never splits a list, and a page of deposits exceeds an entry.
                 queueOwnInputs();
             }

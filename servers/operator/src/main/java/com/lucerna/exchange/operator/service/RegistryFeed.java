@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.service;
 
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.replication.state.HandoffPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RegistryFeed {
     /** A numbered deposit; the amount has 6 decimals. */
-    record Deposit(long number, int accountId, long amount) {}
+    record Deposit(
+            long number,
+            int accountId,
+            long amount,
+            @Nullable VerifyingKey ownerKey) {}
 
     /** Sets the number of the last credited deposit, after which polling continues; -1 stops polling for deposits. */
     void setDepositCursor(long cursor);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 public final class ClaimCommand extends AccountCommand {
     @Override
     void callRegistry(Registry registry) {
-        WithdrawalProof proof = fetchProof(registry, getAccountId());
+        WithdrawalProof proof = fetchProof(registry, getAccountId(registry));
         ClaimReceipt receipt =
                 TransferFailure.sendTransfer(() -> registry.claimWithdrawal(proof), "repeat the command");
         printLine("epoch=" + proof.epoch() + " paid=" + formatAmount(receipt.paidAmount()) + " "

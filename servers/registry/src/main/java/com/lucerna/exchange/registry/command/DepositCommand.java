@@ -1,14 +1,19 @@
 package com.lucerna.exchange.registry.command;
 
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.OwnerDepositRequest;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.WalletKey;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,12 +36,29 @@ public final class DepositCommand extends AccountCommand {
 
     @Override
     void callRegistry(Registry registry) {
-        WalletKey key = keyFile == null
-                ? DeploymentIdentities.loadWalletKey(loadDeployment(), getAccountId())
-                : new WalletKey(getAccountId(), new Digest(SecretFiles.readSecret(keyFile)));
+        int accountId = getAccountId(registry);
+        long cashUnits = Decimals.toCashUnits(amount);
         Deposit deposit = requestIdOption.sendRequest(
-                id -> registry.depositFunds(key.createDepositRequest(id, Decimals.toCashUnits(amount))));
+                Limits.isOwnerKeyId(accountId)
+                        ? prepareOwnerDeposit(registry, accountId, cashUnits)
+                        : prepareDeposit(registry, accountId, cashUnits));
         printLine("deposit_number=" + deposit.number() + " account=" + deposit.accountId() + " amount="
                 + formatAmount(deposit.amount()));
+    }
+
+    private LongFunction<Deposit> prepareDeposit(Registry registry, int accountId, long cashUnits) {
+        WalletKey key = keyFile == null
+                ? DeploymentIdentities.loadWalletKey(loadDeployment(), accountId)
+                : new WalletKey(accountId, new Digest(SecretFiles.readSecret(keyFile)));
+        return requestId -> registry.depositFunds(key.createDepositRequest(requestId, cashUnits));
+    }
+
+    private LongFunction<Deposit> prepareOwnerDeposit(Registry registry, int accountId, long cashUnits) {
+        SigningKey key = findPrivateKey()
+                .orElseThrow(
+                        () -> new UserInputException("a deposit to account=" + accountId + " needs --private-key"));
+        String exchangeId = registry.getStatus().exchangeId();
+        return requestId -> registry.depositOwnerFunds(
+                OwnerDepositRequest.signRequest(exchangeId, accountId, requestId, cashUnits, key));
     }
 }

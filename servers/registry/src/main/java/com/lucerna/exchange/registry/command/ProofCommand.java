@@ -15,15 +15,16 @@ import picocli.CommandLine.Command;
 public final class ProofCommand extends AccountCommand {
     @Override
     void callRegistry(Registry registry) {
-        WithdrawalProof proof = fetchProof(registry, getAccountId());
+        int accountId = getAccountId(registry);
+        WithdrawalProof proof = fetchProof(registry, accountId);
         ClusterHistory clusters = registry.getClusters();
-        boolean isValid = proof.leaf().accountId() == getAccountId()
+        boolean isValid = proof.leaf().accountId() == accountId
                 && registry.findCheckpoint(proof.epoch())
                         .filter(certificate -> clusters.verifyCertificate(certificate)
                                 && proof.verifyAgainst(certificate.checkpoint()))
                         .isPresent();
         if (!isValid) {
-            throw new UserInputException("the proof of account=" + getAccountId()
+            throw new UserInputException("the proof of account=" + accountId
                     + " does not verify against a majority-signed checkpoint of epoch=" + proof.epoch());
         }
         printLine(RegistryJson.MAPPER.writeValueAsString(proof));

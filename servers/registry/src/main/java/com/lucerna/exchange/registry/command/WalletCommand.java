@@ -1,12 +1,15 @@
 package com.lucerna.exchange.registry.command;
 
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.OwnerFundingRequest;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -41,20 +44,27 @@ public final class WalletCommand extends AccountCommand {
     @Override
     void callRegistry(Registry registry) {
         if (keyFile != null) {
+            if (Limits.isOwnerKeyId(getAccountId(registry))) {
+                throw new UserInputException("--export-key does not apply to the wallet of an owner key");
+            }
             if (Files.exists(keyFile)) {
                 throw new UserInputException("--export-key=" + keyFile + " already exists");
             }
             SecretFiles.writeSecret(
                     keyFile,
-                    DeploymentIdentities.loadWalletKey(loadDeployment(), getAccountId())
+                    DeploymentIdentities.loadWalletKey(loadDeployment(), getAccountId(registry))
                             .getSecret()
                             .toBytes());
         }
         if (fundingAmount != null) {
-            fundWallet(registry, List.of(new Grant(getAccountId(), Decimals.toCashUnits(fundingAmount), 0)));
+            long amount = Decimals.toCashUnits(fundingAmount);
+            findOwnerKey()
+                    .ifPresentOrElse(
+                            key -> fundOwner(registry, key, amount),
+                            () -> fundWallet(registry, List.of(new Grant(getAccountId(registry), amount, 0))));
         }
         try {
-            printLine(formatWallet(registry.getWallet(getAccountId())));
+            printLine(formatWallet(registry.getWallet(getAccountId(registry))));
         } catch (RegistryUnavailableException e) {
             if (fundingAmount == null) {
                 throw e;
@@ -73,5 +83,19 @@ public final class WalletCommand extends AccountCommand {
                                 requestId,
                                 grants,
                                 DeploymentIdentities.loadSigningKey(loadDeployment(), Deployment.ADMINISTRATOR_NAME))));
+    }
+
+    private void fundOwner(Registry registry, VerifyingKey ownerKey, long amount) {
+        RegistryStatus status = registry.getStatus();
+        requestIdOption.sendRequest(requestId -> {
+            var request = new OwnerFundingRequest(requestId, ownerKey, amount, null);
+            return registry.fundOwner(
+                    status.isFaucetEnabled()
+                            ? request
+                            : request.withSignature(
+                                    status.exchangeId(),
+                                    DeploymentIdentities.loadSigningKey(
+                                            loadDeployment(), Deployment.ADMINISTRATOR_NAME)));
+        });
     }
 }

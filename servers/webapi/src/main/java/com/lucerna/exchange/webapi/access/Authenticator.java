@@ -1,5 +1,7 @@
 package com.lucerna.exchange.webapi.access;
 
+import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Hmac;
@@ -8,11 +10,12 @@ import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.concurrent.EpochClock;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +26,15 @@ final class Authenticator {
 
     private static final long MAX_CLOCK_LEAD_MS = 1_000;
 
+    private static final Pattern PUBLIC_KEY_SUFFIX = Pattern.compile("-([0-9a-f]{64})$");
+
     private final AcceptedSecrets masterSecrets;
     private final EpochClock clock;
     private @Nullable Credentials lastCredentials;
 
-    private record Credentials(String webKey, ApiKey key, Hmac hmac, List<byte[]> checkedSecrets) {}
+    /** {@code verifier} takes a text and its signature. */
+    private record Credentials(
+            String webKey, ApiKey key, BiPredicate<byte[], byte[]> verifier, List<byte[]> checkedSecrets) {}
 
     Authenticator(AcceptedSecrets masterSecrets, EpochClock clock) {
         this.masterSecrets = masterSecrets;
@@ -40,14 +47,36 @@ final class Authenticator {
         if (lastCredentials == null
                 || !lastCredentials.checkedSecrets().equals(secrets)
                 || !isEqual(lastCredentials.webKey(), call.webKey())) {
-            ApiKey key = findKey(call.webKey(), ApiKey::computeWebKey)
+            lastCredentials = findCredentials(call.webKey(), secrets)
                     .orElseThrow(() -> new ApiException(ApiException.BAD_API_KEY, "Invalid API-key."));
-            lastCredentials = new Credentials(call.webKey(), key, key.createHmac(), secrets);
         }
         if (isSigned) {
-            checkSignature(call, lastCredentials.hmac());
+            checkSignature(call, lastCredentials.verifier());
         }
         return lastCredentials.key();
+    }
+
+    private Optional<Credentials> findCredentials(String webKey, List<byte[]> secrets) {
+        Matcher suffix = PUBLIC_KEY_SUFFIX.matcher(webKey);
+        if (suffix.find()) {
+            VerifyingKey publicKey = VerifyingKey.fromString(suffix.group(1));
+            return findKey(webKey, key -> key.computeWebKey(publicKey.toBytes()))
+                    .map(key -> new Credentials(webKey, key, publicKey::verifySignature, secrets));
+        }
+        return findKey(webKey, ApiKey::computeWebKey).map(key -> {
+            Hmac hmac = key.createHmac();
+            return new Credentials(
+                    webKey, key, (text, signature) -> MessageDigest.isEqual(hmac.computeTag(text), signature), secrets);
+        });
+    }
+
+    /** Returns the web key of {@code key} if that has signed {@code call}. Any thread may call it. */
+    String issueWebKey(ApiCall call, PublicKeyState key) {
+        checkSignature(call, key.publicKey()::verifySignature);
+        byte[] secret = masterSecrets.getSecrets().stream()
+                .findFirst()
+                .orElseThrow(() -> new ApiException(ApiException.REFUSED, "This gateway has no valid master secret."));
+        return ApiKey.derive(secret, key.keyId()).computeWebKey(key.publicKey().toBytes());
     }
 
     /** Listen keys derive from the API key, so they work at every gateway and outlast a restart, but not a restore. */
@@ -67,12 +96,11 @@ final class Authenticator {
                 .findFirst();
     }
 
-    private void checkSignature(ApiCall call, Hmac hmac) {
-        String signature = call.parameters().getText("signature").toLowerCase(Locale.ROOT);
+    private void checkSignature(ApiCall call, BiPredicate<byte[], byte[]> verifier) {
+        byte[] signature = call.parameters().getSignature("signature");
         boolean isValid = false;
         for (String text : call.signedTexts()) {
-            isValid |= isEqual(
-                    HexFormat.of().formatHex(hmac.computeTag(text.getBytes(StandardCharsets.UTF_8))), signature);
+            isValid = isValid || verifier.test(text.getBytes(StandardCharsets.UTF_8), signature);
         }
         if (!isValid) {
             throw new ApiException(ApiException.BAD_SIGNATURE, "Signature for this request is not valid.");

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.access;
 
+import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
@@ -77,6 +78,11 @@ public final class Caller {
 
     public ApiKey authenticateCall(ApiCall call, boolean isSigned) {
         return attachKey(authenticator.authenticateCall(call, isSigned));
+    }
+
+    /** Returns the web key of {@code key} if that has signed {@code call}. Any thread may call it. */
+    public String issueWebKey(ApiCall call, PublicKeyState key) {
+        return authenticator.issueWebKey(call, key);
     }
 
     /** Checks that the token is authentic. It may have expired, so the connection does not count under its key yet. */

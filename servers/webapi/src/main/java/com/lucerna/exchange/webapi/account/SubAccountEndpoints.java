@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.account;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.TradingState;
@@ -10,7 +11,6 @@ import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 public final class SubAccountEndpoints {
     private static final String EMAIL_SUFFIX = "@sub-account.invalid";
     private static final int MAX_PAGE_SIZE = 200;
-    private static final int DERIVED_ID_LENGTH = 32;
+
     private static final Map<String, Boolean> ACCOUNT_TYPES = Map.of("USDT_FUTURE", true);
 
     private final String quoteAsset;
@@ -32,7 +32,7 @@ public final class SubAccountEndpoints {
     public CompletableFuture<JsonNode> createSubAccount(WebAccount account, Ticket ticket, Parameters parameters) {
         parameters.checkNames(Set.of("subAccountString"));
         String name = parameters.getText("subAccountString");
-        return executeCommand(account, ticket, new Commands().createSubAccount(name))
+        return OwnerCalls.executeCommand(account, ticket, new Commands().createSubAccount(name))
                 .thenApply(_ -> Json.createObject().put("email", name + EMAIL_SUFFIX));
     }
 
@@ -69,8 +69,16 @@ public final class SubAccountEndpoints {
 
     public CompletableFuture<JsonNode> executeUniversalTransfer(
             WebAccount account, Ticket ticket, Parameters parameters) {
-        parameters.checkNames(
-                Set.of("fromEmail", "toEmail", "fromAccountType", "toAccountType", "clientTranId", "asset", "amount"));
+        parameters.checkNames(Set.of(
+                "fromEmail",
+                "toEmail",
+                "fromAccountType",
+                "toAccountType",
+                "clientTranId",
+                "asset",
+                "amount",
+                "nonce",
+                "ownerSignature"));
         parameters.getChoice("fromAccountType", "", ACCOUNT_TYPES);
         parameters.getChoice("toAccountType", "", ACCOUNT_TYPES);
         return transferCash(account, ticket, parameters)
@@ -81,34 +89,29 @@ public final class SubAccountEndpoints {
 
     public CompletableFuture<JsonNode> executeInternalTransfer(
             WebAccount account, Ticket ticket, Parameters parameters) {
-        parameters.checkNames(Set.of("fromEmail", "toEmail", "futuresType", "asset", "amount"));
+        parameters.checkNames(
+                Set.of("fromEmail", "toEmail", "futuresType", "asset", "amount", "nonce", "ownerSignature"));
         parameters.getChoice("futuresType", "", Map.of("1", true));
         return transferCash(account, ticket, parameters)
                 .thenApply(
                         result -> Json.createObject().put("success", true).put("txnId", Long.toString(result.value())));
     }
 
-    /** Without a client id, the signature serves as one, so that a replayed call moves nothing. */
     private CompletableFuture<CommandResult> transferCash(WebAccount account, Ticket ticket, Parameters parameters) {
         parameters.getChoice("asset", "", Map.of(quoteAsset, true));
         long amount = Decimals.toCashUnits(parameters.getDecimal("amount"));
-        String clientId = parameters.has("clientTranId")
-                ? parameters.getText("clientTranId")
-                : parameters
-                        .getText("signature")
-                        .substring(0, DERIVED_ID_LENGTH)
-                        .toLowerCase(Locale.ROOT);
+        String clientId = OwnerCalls.getClientId(parameters, "clientTranId");
         return ticket.waitForEarlierResults()
                 .thenCompose(_ -> account.session.readOwner())
-                .thenCompose(owner -> executeCommand(
-                        account,
-                        ticket,
-                        new Commands()
-                                .transferCash(
-                                        resolveAccount(owner, parameters, "fromEmail"),
-                                        resolveAccount(owner, parameters, "toEmail"),
-                                        amount,
-                                        clientId)));
+                .thenCompose(owner -> {
+                    int sourceId = resolveAccount(owner, parameters, "fromEmail");
+                    int targetId = resolveAccount(owner, parameters, "toEmail");
+                    return OwnerCalls.hasOwnerKey(account)
+                            ? OwnerCalls.executeRequest(
+                                    account, ticket, parameters, OwnerRequest.transferCash(sourceId, targetId, amount))
+                            : OwnerCalls.executeCommand(
+                                    account, ticket, new Commands().transferCash(sourceId, targetId, amount, clientId));
+                });
     }
 
     /** An absent address selects the owner. */
@@ -124,17 +127,5 @@ public final class SubAccountEndpoints {
                                 name + "=" + email
                                         + " is not a sub-account of this account, or the key lacks the read scope."))
                         .accountId();
-    }
-
-    private static CompletableFuture<CommandResult> executeCommand(
-            WebAccount account, Ticket ticket, Commands command) {
-        return ticket.submitInOrder(() -> account.session.submit(command).getFirst())
-                .thenApply(result -> switch (result.code()) {
-                    case OK -> result;
-                    case INVALID_PARAMETER, INVALID_AMOUNT, ALREADY_EXISTS, LIMIT_EXCEEDED ->
-                        throw new ApiException(
-                                ApiException.BAD_PARAMETER, result.code().name());
-                    default -> throw ApiException.fromResultCode(result.code());
-                });
     }
 }

@@ -1,7 +1,9 @@
 package com.lucerna.exchange.webapi.call;
 
 import java.math.BigDecimal;
+import java.util.Base64;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +62,19 @@ public record Parameters(Map<String, String> values, Set<String> nonTextNames, S
             throw new ApiException(ApiException.MISSING_PARAMETER, "The parameter " + name + " is missing or empty.");
         }
         return getText(name, "");
+    }
+
+    /** Returns a signature, which is 32 bytes of HMAC in hexadecimal or 64 bytes of Ed25519 in base64. */
+    public byte[] getSignature(String name) {
+        int hmacTextLength = 64;
+        String text = getText(name);
+        try {
+            return text.length() == hmacTextLength
+                    ? HexFormat.of().parseHex(text)
+                    : Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException _) {
+            throw new ApiException(ApiException.BAD_SIGNATURE, "Signature for this request is not valid.");
+        }
     }
 
     public long getLong(String name) {

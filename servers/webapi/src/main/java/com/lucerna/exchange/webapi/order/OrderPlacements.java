@@ -56,7 +56,7 @@ final class OrderPlacements {
 
     /** Only a repeat of the very same request gets the same id. */
     private static String deriveClientOrderId(Parameters call, int index) {
-        byte[] hash = new Hmac(HexFormat.of().parseHex(call.getText("signature")))
+        byte[] hash = new Hmac(call.getSignature("signature"))
                 .computeTag(call.requestId().getBytes(StandardCharsets.UTF_8));
         return "web-" + HexFormat.of().formatHex(hash, 0, DERIVED_ID_HASH_BYTES) + "-" + index;
     }

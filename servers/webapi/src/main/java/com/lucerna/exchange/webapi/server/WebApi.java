@@ -2,21 +2,28 @@ package com.lucerna.exchange.webapi.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.access.ListenKey;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.account.BalanceEndpoints;
 import com.lucerna.exchange.webapi.account.ConfigurationEndpoints;
+import com.lucerna.exchange.webapi.account.KeyEndpoints;
 import com.lucerna.exchange.webapi.account.MarginEndpoints;
 import com.lucerna.exchange.webapi.account.SubAccountEndpoints;
+import com.lucerna.exchange.webapi.account.WalletEndpoints;
 import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.account.WithdrawalEndpoints;
 import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.call.RegistryCalls;
 import com.lucerna.exchange.webapi.history.AccountHistoryEndpoints;
 import com.lucerna.exchange.webapi.history.CandleEndpoints;
+import com.lucerna.exchange.webapi.history.CapitalHistoryEndpoints;
 import com.lucerna.exchange.webapi.history.MarketHistoryEndpoints;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketEndpoints;
@@ -59,6 +66,7 @@ public final class WebApi {
             SessionExecutor<PublicData> publicData,
             SessionExecutor<AccountSessions> accounts,
             ExchangeInfo info,
+            Registry registry,
             EpochClock clock) {
         String quoteAsset = info.quoteAsset();
         this.publicData = publicData;
@@ -103,6 +111,7 @@ public final class WebApi {
 
         addMarginRoutes(new MarginEndpoints(accounts.getState().getCatalog()));
         addSubAccountRoutes(new SubAccountEndpoints(quoteAsset));
+        addSettlementRoutes(new RegistryCalls(registry), quoteAsset);
         new AccountHistoryEndpoints(accounts.getState().getCatalog(), quoteAsset)
                 .getRoutes()
                 .forEach(this::addSigned);
@@ -141,6 +150,38 @@ public final class WebApi {
         addSigned("GET /sapi/v1/sub-account/list", subAccounts::listSubAccounts);
         addCommand("POST /sapi/v1/sub-account/universalTransfer", subAccounts::executeUniversalTransfer);
         addCommand("POST /sapi/v1/sub-account/futures/internalTransfer", subAccounts::executeInternalTransfer);
+    }
+
+    private void addSettlementRoutes(RegistryCalls registry, String quoteAsset) {
+        new WalletEndpoints(registry)
+                .getRoutes()
+                .forEach((route, endpoint) -> addPublic(route, HISTORY_WEIGHT, endpoint));
+        routes.put(
+                "POST /lucerna/v1/apiKey",
+                (call, caller) -> callPublic(
+                        call,
+                        caller,
+                        HISTORY_WEIGHT,
+                        parameters -> PublicKeyState.readKey(
+                                        publicData.getState().getSession(), RegistryCalls.getId(parameters, "keyId"))
+                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                        ApiException.fromFailure(failure).isRefusal()
+                                                ? failure
+                                                : new ApiException(
+                                                        ApiException.BAD_API_KEY,
+                                                        "keyId is not an unrevoked key with a public key.")))
+                                .thenApply(key -> Json.createObject()
+                                        .put("apiKey", caller.issueWebKey(call, key))
+                                        .put("accountId", key.accountId()))));
+        addSigned("GET /lucerna/v1/keys", KeyEndpoints::listKeys);
+        addCommand("POST /lucerna/v1/keys", KeyEndpoints::createKey);
+        addCommand("DELETE /lucerna/v1/keys", KeyEndpoints::revokeKey);
+        var withdrawals = new WithdrawalEndpoints(quoteAsset);
+        addCommand("POST /sapi/v1/capital/withdraw/apply", withdrawals::withdrawCash);
+        addSigned("GET /sapi/v1/capital/deposit/address", withdrawals::getDepositAddress);
+        var history = new CapitalHistoryEndpoints(registry, quoteAsset);
+        addSigned("GET /sapi/v1/capital/withdraw/history", history::listWithdrawals);
+        addSigned("GET /sapi/v1/capital/deposit/hisrec", history::listDeposits);
     }
 
     private void addBalanceRoutes(BalanceEndpoints balances) {

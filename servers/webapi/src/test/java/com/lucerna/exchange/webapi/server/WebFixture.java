@@ -10,6 +10,8 @@ import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.EpollNetwork;
 import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.PeerIdentity;
@@ -30,6 +32,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -52,6 +55,11 @@ final class WebFixture implements AutoCloseable {
 
     /** The terms of a buy order that {@link ScriptedOrders} can hold, up to its client order id. */
     static final String ORDER = "symbol=M1&side=BUY&type=LIMIT&quantity=1&price=5&newClientOrderId=";
+
+    private static final Registry ABSENT_REGISTRY = (Registry)
+            Proxy.newProxyInstance(Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, (_, _, _) -> {
+                throw new RegistryUnavailableException("the fixture has no registry");
+            });
 
     private final ScheduledExecutorService shardThread = Executors.newSingleThreadScheduledExecutor();
     final ScriptedShard shard = new ScriptedShard(shardThread);
@@ -119,7 +127,7 @@ final class WebFixture implements AutoCloseable {
                                             identity.privateKey().getBytes(US_ASCII)))
                             .build(),
                     settings.createPolicy(new AcceptedSecrets(List.of(MASTER_SECRET)), /* historyId= */ 0, clock),
-                    new WebApi(publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), clock));
+                    new WebApi(publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), ABSENT_REGISTRY, clock));
         } catch (IOException exception) {
             throw new IllegalStateException(exception);
         }

@@ -2,17 +2,25 @@ package com.lucerna.exchange.reference.driver;
 
 import static com.lucerna.exchange.reference.driver.EncodedMessage.encodeMessage;
 
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OwnerStatement;
 import com.lucerna.exchange.protocol.sbe.AssignFeeTierEncoder;
 import com.lucerna.exchange.protocol.sbe.CreateKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.DeleteKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerAction;
+import com.lucerna.exchange.protocol.sbe.OwnerDepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestEncoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.SetFeeTierEncoder;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateEncoder;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferEncoder;
+import java.util.HexFormat;
+import java.util.function.Consumer;
 
 /** Encodes the messages of sub-accounts, created keys, risk controls and fee tiers. */
 public final class OwnerCommands {
@@ -22,7 +30,32 @@ public final class OwnerCommands {
     public static final int READ_AND_TRADE_SCOPES = 0b11;
     public static final EncodedMessage OWNER_QUERY = encodeMessage(new OwnerQueryEncoder(), _ -> {});
 
+    @SuppressWarnings("MutablePublicArray") // Nothing writes to it.
+    public static final byte[] OWNER_KEY = HexFormat.of().parseHex("11".repeat(32));
+
     private OwnerCommands() {}
+
+    public static EncodedMessage encodeOwnerDeposit(long depositNumber, int accountId, long amount, byte[] ownerKey) {
+        return encodeMessage(
+                new OwnerDepositInputEncoder(),
+                input -> input.depositNumber(depositNumber)
+                        .accountId(accountId)
+                        .amount(amount)
+                        .putOwnerKey(ownerKey, 0, ownerKey.length));
+    }
+
+    public static EncodedMessage signOwnerRequest(
+            int ownerId, long nonce, OwnerAction action, Consumer<OwnerRequestEncoder> setFields) {
+        return encodeMessage(new OwnerRequestEncoder(), request -> {
+            setFields.accept(
+                    request.ownerId(ownerId).nonce(nonce).action(action).putOwnerKey(OWNER_KEY, 0, OWNER_KEY.length));
+            OwnerRequestDecoder fields = Messages.wrapDecoder(
+                    new OwnerRequestDecoder(), request.buffer(), request.offset() - Messages.HEADER_BYTES);
+            byte[] signature =
+                    TestGenesis.signMessage(OwnerStatement.encodeRequest(TestGenesis.GENESIS.getExchangeId(), fields));
+            request.putSignature(signature, 0, signature.length);
+        });
+    }
 
     public static EncodedMessage encodeCreateSubAccount(String name, int minId) {
         return encodeMessage(

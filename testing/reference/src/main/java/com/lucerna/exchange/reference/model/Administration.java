@@ -100,7 +100,11 @@ final class Administration {
                 setLimits(
                         state.getAccount(command.accountId()).id, command.maxOpenOrders(), command.requestsPerSecond());
             case IssueKeyDecoder command -> issueKey(command);
-            case RevokeKeyDecoder command -> revokeKey(senderKeyId, command.keyId());
+            case RevokeKeyDecoder command -> {
+                ExchangeState.Key key = state.keys.get(command.keyId());
+                require(key == null || !state.ownership.hasOwnerKey(key.account().id), ResultCode.SIGNATURE_REQUIRED);
+                revokeKey(senderKeyId, command.keyId());
+            }
             case SetMarketDecoder command -> setMarket(MarketParameters.decodeCommand(command));
             case SetMarketModeDecoder command -> {
                 List<Market> markets = state.selectMarkets(command.marketId());
@@ -159,6 +163,9 @@ final class Administration {
 
     private void setAccount(SetAccountDecoder command) {
         checkRange(SetAccountDecoder.accountIdId(), command.accountId(), 0, state.getMaxId());
+        checkField(
+                SetAccountDecoder.accountIdId(),
+                state.accounts.containsKey(command.accountId()) || !ExchangeState.isReservedId(command.accountId()));
         require(!state.ownership.subAccounts.containsKey(command.accountId()), ResultCode.ALREADY_EXISTS);
         setLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
     }
@@ -188,9 +195,11 @@ final class Administration {
 
     private void issueKey(IssueKeyDecoder command) {
         checkRange(IssueKeyDecoder.keyIdId(), command.keyId(), 1, state.getMaxId());
+        checkField(IssueKeyDecoder.keyIdId(), !ExchangeState.isReservedId(command.keyId()));
         checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         require(!state.keys.containsKey(command.keyId()), ResultCode.ALREADY_EXISTS);
         Account account = state.getAccount(command.accountId());
+        require(!state.ownership.hasOwnerKey(account.id), ResultCode.SIGNATURE_REQUIRED);
         require(state.hasRules(RulesVersion.V5) || state.keys.size() < 1_048_576, ResultCode.LIMIT_EXCEEDED);
         state.keys.put(command.keyId(), new ExchangeState.Key(command.keyId(), account, (byte)
                 command.scopes().getRaw()));

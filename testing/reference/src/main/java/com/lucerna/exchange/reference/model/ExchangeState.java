@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** All state of the naive engine. */
 final class ExchangeState {
@@ -51,6 +52,7 @@ final class ExchangeState {
     final Ownership ownership = new Ownership(this);
     final UnconfirmedStep unconfirmedStep = new UnconfirmedStep(this);
 
+    String exchangeId = "";
     long position;
     long nowMs;
     long earliestMs;
@@ -113,6 +115,23 @@ final class ExchangeState {
                 .filter(timerId -> !timerId.isDisconnect())
                 .count();
         return !hasRules(RulesVersion.V5) || nonzeroPositionCount + switchCount < 1 << 26;
+    }
+
+    static boolean isReservedId(int id) {
+        return id / 20_000_000 == 2;
+    }
+
+    static int findMaxAssignedId(Set<Integer> ids) {
+        return ids.stream().filter(id -> !isReservedId(id) && id <= 67_108_863).reduce(0, Math::max);
+    }
+
+    /** Returns the id for a new account, which is at least {@code minId} unless the highest id is taken. */
+    int findNextAccountId(int minId) {
+        int firstId = Math.max(minId, findMaxAssignedId(accounts.keySet()) + 1);
+        return IntStream.iterate(isReservedId(firstId) ? 60_000_000 : firstId, id -> id - 1)
+                .filter(id -> id <= getMaxId() && !accounts.containsKey(id))
+                .findFirst()
+                .orElseThrow();
     }
 
     int getMaxId() {

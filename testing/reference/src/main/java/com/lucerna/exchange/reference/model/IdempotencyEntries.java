@@ -96,6 +96,7 @@ final class IdempotencyEntries {
                 .filter(entry -> entry.order.id == 0 && !isExpired(entry))
                 .forEach(entry -> registry.retainRejection(entry.order, entry.code));
         entries.clear();
+        transfers.clear();
     }
 
     private boolean isExpired(Entry entry) {

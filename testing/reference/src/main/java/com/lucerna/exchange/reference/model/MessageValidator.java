@@ -34,9 +34,12 @@ import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerDepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
@@ -68,6 +71,7 @@ import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
@@ -135,6 +139,10 @@ final class MessageValidator {
                 || decoder instanceof AssignFeeTierDecoder
                 || decoder instanceof OwnerQueryDecoder
                 || decoder instanceof KeyQueryDecoder
+                || decoder instanceof PublicKeyQueryDecoder
+                || decoder instanceof OwnerRequestDecoder
+                || decoder instanceof WithdrawOnceDecoder
+                || decoder instanceof OwnerDepositInputDecoder
                 || decoder instanceof SubAccountLoginInputDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();
         }
@@ -187,6 +195,7 @@ final class MessageValidator {
                     CancelMatchingOrderDecoder _,
                     AmendMatchingOrderDecoder _,
                     TransferDecoder _,
+                    WithdrawOnceDecoder _,
                     OrderQueryDecoder _ -> 1 + Byte.toUnsignedInt(buffer.getByte(offset));
             case AdministerDecoder _, RequestsInputDecoder _, OrdersQueryDecoder _, BookQueryDecoder _ ->
                 Short.BYTES + MessageList.getMessageLength(buffer, offset);
@@ -238,6 +247,9 @@ final class MessageValidator {
                 (command.scopes().getRaw() & ~(rulesVersion < RulesVersion.V5 ? VERSION_4_SCOPES : DEFINED_SCOPES))
                         == 0;
             case CreateKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
+            case OwnerRequestDecoder command ->
+                (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0
+                        && areDefined(command.action().value());
             case SetTradingStateDecoder command ->
                 areDefined(command.level().value(), command.state().value());
             case SetRiskLimitsDecoder command ->

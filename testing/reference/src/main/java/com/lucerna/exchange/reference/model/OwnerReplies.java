@@ -2,12 +2,16 @@ package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.sbe.KeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.TradingState;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The replies to {@code OwnerQuery} and {@code KeyQuery}. */
@@ -27,6 +31,21 @@ final class OwnerReplies {
     KeyReplyEncoder describeKey(int accountId, int keyId, KeyReplyEncoder reply) {
         Rejection.require(findUnrevokedKeys(accountId).anyMatch(key -> key.id() == keyId), ResultCode.UNKNOWN_KEY);
         return reply.keyId(keyId).creatorKeyId(ownership.creatorKeyIds.getOrDefault(keyId, 0));
+    }
+
+    PublicKeyReplyEncoder describePublicKey(int keyId, PublicKeyReplyEncoder reply) {
+        Rejection.require(
+                ownership.publicKeys.containsKey(keyId) && !state.revokedKeyIds.contains(keyId),
+                ResultCode.UNKNOWN_KEY);
+        byte[] exchangeId = state.exchangeId.getBytes(StandardCharsets.UTF_8);
+        return reply.keyId(keyId)
+                .accountId(Objects.requireNonNull(state.keys.get(keyId)).account().id)
+                .putPublicKey(getPublicKey(keyId), 0, 32)
+                .putExchangeId(exchangeId, 0, exchangeId.length);
+    }
+
+    private byte[] getPublicKey(int keyId) {
+        return HexFormat.of().parseHex(ownership.publicKeys.getOrDefault(keyId, "00".repeat(32)));
     }
 
     OwnerReplyEncoder describeOwner(Account account, OwnerReplyEncoder reply) {
@@ -58,6 +77,7 @@ final class OwnerReplies {
         for (ExchangeState.Key key : keys) {
             keyRows.next()
                     .keyId(key.id())
+                    .putPublicKey(getPublicKey(key.id()), 0, 32)
                     .accountId(key.account().id)
                     .creatorKeyId(ownership.creatorKeyIds.getOrDefault(key.id(), 0));
             reply.buffer().putByte(keyRows.scopes().offset(), key.scopes());

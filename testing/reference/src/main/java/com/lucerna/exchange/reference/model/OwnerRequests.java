@@ -15,11 +15,13 @@ import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The commands of an owner. */
 final class OwnerRequests {
@@ -81,27 +83,32 @@ final class OwnerRequests {
         require(
                 ownership.listSubAccounts(owner.id).size() < 64 && command.minId() <= state.getMaxId(),
                 ResultCode.LIMIT_EXCEEDED);
-        int accountId = Math.min(Math.max(command.minId(), state.getHolders().lastKey() + 1), state.getMaxId());
-        while (state.accounts.containsKey(accountId)) {
-            accountId--;
-        }
+        int accountId = state.findNextAccountId(command.minId());
+        require(
+                !ownership.hasOwnerKey(owner.id)
+                        || (ownership.listSubAccounts(owner.id).size() < 16 && accountId <= 20_000_000),
+                ResultCode.LIMIT_EXCEEDED);
         Account account = state.ensureAccount(accountId);
         account.maxOpenOrders = owner.maxOpenOrders;
         ownership.subAccounts.put(accountId, new Ownership.SubAccount(accountId, owner.id, name, state.nowMs));
         return Outcome.createFromCode(ResultCode.OK, accountId);
     }
 
-    Outcome createKey(ExchangeState.Key sender, CreateKeyDecoder command) {
+    Outcome createKey(ExchangeState.Key sender, int accountId, ScopesDecoder scopes, int minId) {
         Account owner = authorizeManager(sender);
-        Account account = getOwnedAccount(owner, command.accountId());
-        ScopesDecoder scopes = command.scopes();
+        Account account = getOwnedAccount(owner, accountId);
         checkField(
                 CreateKeyDecoder.scopesId(),
                 !scopes.isEmpty()
                         && (scopes.getRaw() | sender.scopes()) == sender.scopes()
                         && !(scopes.withdraw() || scopes.oracle() || scopes.admin() || scopes.manage())
                         && (!scopes.risk() || account.id == owner.id));
-        int keyId = Math.max(command.minId(), state.keys.lastKey() + 1);
+        int firstId = Math.max(minId, ExchangeState.findMaxAssignedId(state.keys.keySet()) + 1);
+        int keyId = ExchangeState.isReservedId(firstId) ? 60_000_000 : firstId;
+        require(
+                !ownership.hasOwnerKey(owner.id)
+                        || (ownership.findCreatedKeys(owner.id).count() < 256 && keyId <= 20_000_000),
+                ResultCode.LIMIT_EXCEEDED);
         require(
                 keyId <= state.getMaxId()
                         && ownership.findCreatedKeys(owner.id).count() < 4_096
@@ -132,16 +139,35 @@ final class OwnerRequests {
         command.getClientTransferId(idBytes, 0, idBytes.length);
         var clientId = new String(idBytes, StandardCharsets.ISO_8859_1);
         checkField(TransferDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
+        return executeOnce(owner, clientId, message, () -> transferCash(owner, source.id, target.id, command.amount()));
+    }
+
+    Outcome transferCash(Account owner, int sourceId, int targetId, long amount) {
+        Account source = getOwnedAccount(owner, sourceId);
+        Account target = getOwnedAccount(owner, targetId);
+        require(sourceId != targetId, ResultCode.INVALID_PARAMETER);
+        ledger.transferCash(source, target, amount);
+        return Outcome.createFromCode(ResultCode.OK, transferCounts.merge(owner.id, 1L, Long::sum));
+    }
+
+    Outcome withdrawOnce(ExchangeState.Key sender, WithdrawOnceDecoder command, EncodedMessage message) {
+        require(ScopesDecoder.withdraw(sender.scopes()), ResultCode.NOT_PERMITTED);
+        String clientId = command.clientTransferId();
+        checkField(WithdrawOnceDecoder.clientTransferIdId(), clientId.matches("[!-~]{1,36}"));
+        return executeOnce(
+                sender.account(), clientId, message, () -> ledger.withdrawCash(sender.account(), command.amount()));
+    }
+
+    private Outcome executeOnce(Account owner, String clientId, EncodedMessage message, Supplier<Outcome> action) {
         return idempotency.findTransfer(owner, clientId, message).orElseGet(() -> {
             require(
                     !idempotency.isFull() && (clientId.isEmpty() || idempotency.hasRoomForOrderlessEntry(owner)),
                     ResultCode.LIMIT_EXCEEDED);
-            ledger.transferCash(source, target, command.amount());
-            long transferNumber = transferCounts.merge(owner.id, 1L, Long::sum);
+            Outcome outcome = action.get();
             if (!clientId.isEmpty()) {
-                idempotency.addTransfer(owner, clientId, message, transferNumber);
+                idempotency.addTransfer(owner, clientId, message, outcome.value());
             }
-            return Outcome.createFromCode(ResultCode.OK, transferNumber);
+            return outcome;
         });
     }
 

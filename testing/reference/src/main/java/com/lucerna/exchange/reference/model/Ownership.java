@@ -33,6 +33,9 @@ final class Ownership {
 
     final NavigableMap<Integer, SubAccount> subAccounts = new TreeMap<>();
     final NavigableMap<Integer, Integer> creatorKeyIds = new TreeMap<>();
+    /** In hexadecimal, by key id. */
+    final Map<Integer, String> publicKeys = new TreeMap<>();
+
     final Map<Target, TradingState> tradingStates = new HashMap<>();
     final Map<Target, NotionalLimits> limits = new HashMap<>();
     final NavigableMap<Integer, Tier> tiers = new TreeMap<>();
@@ -50,6 +53,10 @@ final class Ownership {
                 : accountId;
         SubAccount subAccount = subAccounts.get(holderId);
         return subAccount == null ? holderId : subAccount.ownerId();
+    }
+
+    boolean hasOwnerKey(int accountId) {
+        return ExchangeState.isReservedId(getOwnerId(accountId)) && publicKeys.containsKey(getOwnerId(accountId));
     }
 
     List<SubAccount> listSubAccounts(int ownerId) {

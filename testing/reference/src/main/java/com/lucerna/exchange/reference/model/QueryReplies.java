@@ -24,6 +24,8 @@ import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
@@ -40,7 +42,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -83,6 +84,8 @@ final class QueryReplies {
                                     writer.begin(new OwnerReplyEncoder()));
                 case KeyQueryDecoder query ->
                     new OwnerReplies(state).describeKey(accountId, query.keyId(), writer.begin(new KeyReplyEncoder()));
+                case PublicKeyQueryDecoder query ->
+                    new OwnerReplies(state).describePublicKey(query.keyId(), writer.begin(new PublicKeyReplyEncoder()));
                 case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
                 case DepthQueryDecoder query -> describeDepth(state.getMarket(query.marketId()), query.levelCount());
                 case BookQueryDecoder query -> listBook(query);
@@ -367,8 +370,8 @@ final class QueryReplies {
                 .timeMs(state.nowMs)
                 .rulesVersion(rulesVersion)
                 .accountCount(state.getHolders().size())
-                .maxAccountId(state.getHolders().lastKey())
-                .maxKeyId(state.keys.lastKey())
+                .maxAccountId(ExchangeState.findMaxAssignedId(state.accounts.keySet()))
+                .maxKeyId(ExchangeState.findMaxAssignedId(state.keys.keySet()))
                 .sessionCount(state.sessions.size())
                 .restingOrderCount(state.markets.values().stream()
                         .mapToLong(QueryReplies::countRestingOrders)
@@ -389,10 +392,7 @@ final class QueryReplies {
                 .epochLengthMs(state.epochLengthMs)
                 .adminSequence(state.adminSequence)
                 .areWithdrawalsPaused(state.areWithdrawalsPaused ? Flag.YES : Flag.NO)
-                .nextAccountId(IntStream.iterate(state.getHolders().lastKey() + 1, id -> id - 1)
-                        .filter(id -> id <= state.getMaxId() && !state.accounts.containsKey(id))
-                        .findFirst()
-                        .orElseThrow());
+                .nextAccountId(state.findNextAccountId(0));
     }
 
     private static List<Order> selectPage(

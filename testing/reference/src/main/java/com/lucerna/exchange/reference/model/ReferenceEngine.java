@@ -29,6 +29,8 @@ import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.OwnerDepositInputDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
@@ -53,6 +55,7 @@ import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.OrderRequest;
@@ -86,10 +89,13 @@ public final class ReferenceEngine implements BatchExecutor {
     private final QueryReplies queryReplies = new QueryReplies(state);
     private final Administration administration;
     private final OwnerRequests ownerRequests;
+    private final SignedRequests signedRequests;
 
     public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
         administration = new Administration(state, events, sessions, pricing, genesis, verifier);
         ownerRequests = new OwnerRequests(state, ledger, registry, idempotency, administration);
+        signedRequests = new SignedRequests(state, ledger, ownerRequests, verifier);
+        state.exchangeId = genesis.getExchangeId();
         state.epochLengthMs = genesis.getEpochLengthMs();
         state.keys.put(
                 Limits.ADMIN_KEY_ID, new ExchangeState.Key(Limits.ADMIN_KEY_ID, state.feeAccount, GENESIS_KEY_SCOPES));
@@ -149,6 +155,7 @@ public final class ReferenceEngine implements BatchExecutor {
                     sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
                 case MemoryPressureInputDecoder _ -> state.hasMemoryPressure = true;
                 case DepositInputDecoder input -> ledger.creditDeposit(input);
+                case OwnerDepositInputDecoder input -> signedRequests.creditDeposit(input, message);
                 case null, default -> {}
             }
             clocks.observeInput(decoder);
@@ -200,8 +207,13 @@ public final class ReferenceEngine implements BatchExecutor {
                     margins.setMarginMode(authorizeTrading(key), command.marketId(), command.marginMode());
                 case AdjustMarginDecoder command ->
                     margins.adjustMargin(authorizeTrading(key), command.marketId(), command.amount());
+                case WithdrawDecoder _, WithdrawOnceDecoder _, TransferDecoder _, CreateKeyDecoder _, DeleteKeyDecoder _
+                when ExchangeState.isReservedId(key.id()) -> throw new Rejection(ResultCode.SIGNATURE_REQUIRED);
+                case OwnerRequestDecoder command -> signedRequests.executeRequest(key, command);
+                case WithdrawOnceDecoder command -> ownerRequests.withdrawOnce(key, command, message);
                 case CreateSubAccountDecoder command -> ownerRequests.createSubAccount(key, command);
-                case CreateKeyDecoder command -> ownerRequests.createKey(key, command);
+                case CreateKeyDecoder command ->
+                    ownerRequests.createKey(key, command.accountId(), command.scopes(), command.minId());
                 case DeleteKeyDecoder command -> ownerRequests.deleteKey(key, command.keyId());
                 case TransferDecoder command -> ownerRequests.transferCash(key, command, message);
                 case SetTradingStateDecoder command -> ownerRequests.setTradingState(key, command);

@@ -61,15 +61,17 @@ final class Sessions {
                 .findAny()
                 .orElseGet(() -> new Session(state.sessions.size() + 1, key, login.slot()));
         boolean isNew = session.id > state.sessions.size();
+        boolean hasOwnerKey = state.ownership.hasOwnerKey(key.account().id);
         if (session.isConnected
                 && session.connectionNumber == login.connectionNumber()
                 && session.loginId == login.loginId()) {
             acceptLogin(shardId, session, subAccountId);
         } else if (login.connectionNumber() <= session.connectionNumber) {
             refuseLogin(shardId, login, LoginStatus.STALE_CONNECTION, session.connectionNumber);
-        } else if (isNew && keySessions.size() == MAX_SESSIONS_PER_KEY) {
+        } else if (isNew && keySessions.size() == (hasOwnerKey ? 32 : MAX_SESSIONS_PER_KEY)) {
             refuseLogin(shardId, login, LoginStatus.WRONG_SLOT, 0);
-        } else if (session.id > (state.hasRules(RulesVersion.V5) ? 16_777_215 : 4_194_303)) {
+        } else if (session.id > (state.hasRules(RulesVersion.V5) ? 16_777_215 : 4_194_303)
+                || (isNew && hasOwnerKey && session.id > 8_388_607)) {
             refuseLogin(shardId, login, LoginStatus.UNAVAILABLE, 0);
         } else {
             if (isNew) {

@@ -1,20 +1,24 @@
 package com.lucerna.exchange.engine.trading.query;
 
+import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.FeeTierRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.Owners;
+import com.lucerna.exchange.engine.state.PublicKeyRecord;
 import com.lucerna.exchange.engine.state.RiskControlRecord;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.KeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.ScopesEncoder;
 import com.lucerna.exchange.protocol.sbe.TradingState;
+import java.nio.charset.StandardCharsets;
 import java.util.function.IntPredicate;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -37,6 +41,27 @@ final class OwnerQueries {
         return key == Table.NO_RECORD || KeyRecord.CREATOR_KEY_ID.get(key) == 0 || KeyRecord.IS_REVOKED.get(key) != 0
                 ? reply.writeError(ResultCode.UNKNOWN_KEY)
                 : reply.beginReply(new KeyReplyEncoder()).keyId(keyId).creatorKeyId(KeyRecord.CREATOR_KEY_ID.get(key));
+    }
+
+    MessageEncoderFlyweight describePublicKey(int keyId) {
+        long key = state.sessions.findKey(keyId);
+        if (key == Table.NO_RECORD
+                || KeyRecord.IS_REVOKED.get(key) != 0
+                || state.sessions.findPublicKey(key) == Table.NO_RECORD) {
+            return reply.writeError(ResultCode.UNKNOWN_KEY);
+        }
+        byte[] exchangeId = state.readGenesis().getExchangeId().getBytes(StandardCharsets.UTF_8);
+        return reply.beginReply(new PublicKeyReplyEncoder())
+                .keyId(keyId)
+                .accountId(KeyRecord.ACCOUNT_ID.get(key))
+                .putPublicKey(readPublicKey(key), 0, Genesis.PUBLIC_KEY_LENGTH)
+                .putExchangeId(exchangeId, 0, exchangeId.length);
+    }
+
+    /** Returns zeros for a key without a public key. */
+    private byte[] readPublicKey(long key) {
+        long record = state.sessions.findPublicKey(key);
+        return record == Table.NO_RECORD ? new byte[Genesis.PUBLIC_KEY_LENGTH] : PublicKeyRecord.PUBLIC_KEY.get(record);
     }
 
     MessageEncoderFlyweight describeOwner(int sessionAccountId, OwnerQueryDecoder query) {
@@ -91,13 +116,14 @@ final class OwnerQueries {
         }
     }
 
-    private static void writeKeys(OwnerReplyEncoder encoder, long[] keys) {
+    private void writeKeys(OwnerReplyEncoder encoder, long[] keys) {
         OwnerReplyEncoder.KeysEncoder rows = encoder.keysCount(keys.length);
         for (long key : keys) {
             ScopesEncoder scopes = rows.next()
                     .keyId(KeyRecord.KEY_ID.get(key))
                     .accountId(KeyRecord.ACCOUNT_ID.get(key))
                     .creatorKeyId(KeyRecord.CREATOR_KEY_ID.get(key))
+                    .putPublicKey(readPublicKey(key), 0, Genesis.PUBLIC_KEY_LENGTH)
                     .scopes();
             scopes.buffer().putByte(scopes.offset(), (byte) KeyRecord.SCOPES.get(key));
         }

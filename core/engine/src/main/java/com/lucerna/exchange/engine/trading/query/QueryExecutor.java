@@ -15,6 +15,7 @@ import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import org.agrona.DirectBuffer;
@@ -93,6 +94,10 @@ public final class QueryExecutor {
                                 accountId,
                                 input.wrapDecoder(new KeyQueryDecoder(), message)
                                         .keyId());
+            case PublicKeyQueryDecoder.TEMPLATE_ID ->
+                new OwnerQueries(state, reply)
+                        .describePublicKey(input.wrapDecoder(new PublicKeyQueryDecoder(), message)
+                                .keyId());
             case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
             default -> reply.writeError(ResultCode.MALFORMED);
         };

@@ -69,6 +69,10 @@ public final class CommandResult {
         return ResultRecord.ORDER_ID.get(record);
     }
 
+    public long getValue() {
+        return ResultRecord.VALUE.get(record);
+    }
+
     public void setValue(long value) {
         ResultRecord.VALUE.set(record, value);
     }

@@ -121,7 +121,8 @@ public final class RegistryPoller implements Agent, RegistryFeed {
         // A backlog takes one commit for each page.
         int pageLength = cursor >= nextPageCursor ? Registry.MAX_PAGE_LENGTH : PAGE_LENGTH;
         List<RegistryFeed.Deposit> page = registry.getDeposits(cursor, pageLength).stream()
-                .map(deposit -> new RegistryFeed.Deposit(deposit.number(), deposit.accountId(), deposit.amount()))
+                .map(deposit -> new RegistryFeed.Deposit(
+                        deposit.number(), deposit.accountId(), deposit.amount(), deposit.ownerKey()))
                 .toList();
         if (!page.isEmpty()) {
             // No deposit is credited before a receipt covers it.

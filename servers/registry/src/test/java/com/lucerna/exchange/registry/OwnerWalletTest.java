@@ -1,0 +1,105 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RegistryFixture.ADMINISTRATOR_KEY;
+import static com.lucerna.exchange.registry.RegistryFixture.EXCHANGE_ID;
+import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
+import static com.lucerna.exchange.settlement.OwnerDepositRequest.MIN_AMOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.settlement.CreditedDeposits;
+import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.OwnerDepositRequest;
+import com.lucerna.exchange.settlement.OwnerFundingRequest;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.settlement.Wallet;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class OwnerWalletTest {
+    private static final int ACCOUNT_ID = Limits.FIRST_OWNER_KEY_ID;
+    private static final SigningKey OWNER = SigningKey.generateKey(new SplittableRandom(1));
+    private static final SigningKey STRANGER = SigningKey.generateKey(new SplittableRandom(2));
+
+    private final RegistryGenesis genesis = RegistryFixture.createGenesis(EXCHANGE_ID, false);
+    private final SqliteRegistry registry = SqliteRegistry.createInMemory(genesis);
+
+    @AfterEach
+    void closeRegistry() {
+        registry.close();
+    }
+
+    @Test
+    void anAnonymousCallerStoresNothingWithoutAFaucet() {
+        RegistryFixture.registerRulesVersion(registry, 1, 5);
+        long entryCount = registry.getEntryCount();
+
+        assertRefused(
+                RefusalCode.FAUCET_DISABLED,
+                () -> registry.fundOwner(new OwnerFundingRequest(1, OWNER.getVerifyingKey(), MIN_AMOUNT, null)));
+        assertRefused(RefusalCode.NOT_FOUND, () -> depositFunds(OWNER, EXCHANGE_ID, MIN_AMOUNT));
+
+        assertThat(registry.getEntryCount()).isEqualTo(entryCount);
+        assertThat(registry.findOwnerWallet(OWNER.getVerifyingKey())).isEmpty();
+    }
+
+    @Test
+    void onlyTheOwnerKeyDepositsAndEachRequestExecutesOnce() {
+        assertThat(fundOwner(1, OWNER))
+                .isEqualTo(new Wallet(ACCOUNT_ID, 3 * MIN_AMOUNT, 0))
+                .isEqualTo(fundOwner(1, OWNER));
+        assertRefused(RefusalCode.REQUEST_ID_REUSED, () -> fundOwner(1, STRANGER));
+        assertRefused(RefusalCode.INVALID_REQUEST, () -> depositFunds(OWNER, EXCHANGE_ID, MIN_AMOUNT));
+        RegistryFixture.registerRulesVersion(registry, 1, 5);
+
+        assertRefused(RefusalCode.UNAUTHORIZED, () -> depositFunds(STRANGER, EXCHANGE_ID, MIN_AMOUNT));
+        assertRefused(RefusalCode.UNAUTHORIZED, () -> depositFunds(OWNER, "other", MIN_AMOUNT));
+        assertRefused(
+                RefusalCode.UNAUTHORIZED,
+                () -> registry.depositFunds(genesis.deriveWalletKey(ACCOUNT_ID).createDepositRequest(1, MIN_AMOUNT)));
+        assertRefused(RefusalCode.INVALID_REQUEST, () -> depositFunds(OWNER, EXCHANGE_ID, MIN_AMOUNT - 1));
+        assertRefused(
+                RefusalCode.NOT_FOUND,
+                () -> registry.fundAccounts(FundingRequest.createSignedRequest(
+                        EXCHANGE_ID, 2, List.of(new Grant(ACCOUNT_ID + 1, 0, 1)), ADMINISTRATOR_KEY)));
+
+        var expected = new Deposit(1, ACCOUNT_ID, MIN_AMOUNT, OWNER.getVerifyingKey());
+        assertThat(List.of(depositFunds(OWNER, EXCHANGE_ID, MIN_AMOUNT), depositFunds(OWNER, EXCHANGE_ID, MIN_AMOUNT)))
+                .containsOnly(expected);
+        assertThat(registry.getDeposits(0, 10)).containsExactly(expected);
+        assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(2 * MIN_AMOUNT);
+    }
+
+    @Test
+    void anAcceptedLossReusesNoAccountId() {
+        try (SqliteRegistry original = SqliteRegistry.createInMemory(genesis)) {
+            original.fundOwner(createFunding(1, OWNER));
+            assertThatThrownBy(() -> registry.renewReceipt(original.renewReceipt(JournalReceipt.NONE)))
+                    .isInstanceOf(RegistryUnavailableException.class);
+        }
+        registry.acceptLoss(CreditedDeposits.NONE);
+
+        assertThat(fundOwner(2, STRANGER).accountId()).isGreaterThan(ACCOUNT_ID);
+    }
+
+    private Wallet fundOwner(long requestId, SigningKey key) {
+        return registry.fundOwner(createFunding(requestId, key));
+    }
+
+    private static OwnerFundingRequest createFunding(long requestId, SigningKey key) {
+        return new OwnerFundingRequest(requestId, key.getVerifyingKey(), 3 * MIN_AMOUNT, null)
+                .withSignature(EXCHANGE_ID, ADMINISTRATOR_KEY);
+    }
+
+    private Deposit depositFunds(SigningKey key, String exchangeId, long amount) {
+        return registry.depositOwnerFunds(OwnerDepositRequest.signRequest(exchangeId, ACCOUNT_ID, 1, amount, key));
+    }
+}
