@@ -10,7 +10,14 @@ final class DrawnFrame {
     long[] words = new long[Request.WORD_COUNT];
 
     @Nullable
-    Trader trader;
+    DueFrames owner;
+
+    /** The next frame in the owner's list. */
+    @Nullable
+    DrawnFrame next;
+
+    /** Outlasts {@link #commands}, which a submit clears. */
+    int messageCount;
 
     long scheduledNs;
     int phaseIndex;
