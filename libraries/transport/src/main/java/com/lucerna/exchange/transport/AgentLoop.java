@@ -173,7 +173,7 @@ public final class AgentLoop implements AutoCloseable {
     private void pollWhileAllowed(Agent agent, PollingPolicy policy) throws Exception {
         state.set(NOTIFIED);
         while (!isClosed && policy.isPollingAllowed()) {
-            if (runDutyCycle(agent) == 0) {
+            if (runDutyCycle(agent) == 0 && !ConnectionThreads.tryRunHandshakeStep()) {
                 // Kernel workers of this CPU run at once, and a hypervisor does not exit as it does on PAUSE.
                 Thread.yield();
             }

@@ -9,7 +9,7 @@ import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** The process's threads that open and close connections, so that neither delays the established links of an agent. */
+/** The process's threads that open and close connections, so that neither occupies an agent that has work. */
 final class ConnectionThreads {
     // Each holds at most one task for each socket, which bounds its queue. They are separate so that a burst of clients
     // cannot delay the link to a new leader.
@@ -21,7 +21,18 @@ final class ConnectionThreads {
 
     private static final LinkBuffers CLOSING_BUFFERS = new LinkBuffers();
 
+    /** A longer queue of client handshakes is a storm. Ordinary churn stays far below it. */
+    private static final int MAX_WAITING_STEP_COUNT = 8;
+
     private ConnectionThreads() {}
+
+    /**
+     * Runs one step of a client handshake, about 0.2 ms, if the pool is behind, and returns whether it did. An idle polling thread calls
+     * it: its CPU is free, whereas a storm saturates the shared ones and so delays every safepoint (journal/overload.md).
+     */
+    static boolean tryRunHandshakeStep() {
+        return CLIENT_EXECUTOR.tryRunExcessTask(MAX_WAITING_STEP_COUNT);
+    }
 
     /** Takes over a client link's socket, which is in no network any more, and closes it. */
     static void closeConnection(Socket socket, TlsRecordLayer records, boolean canWrite) {

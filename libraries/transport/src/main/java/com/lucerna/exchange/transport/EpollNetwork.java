@@ -14,7 +14,6 @@ import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +57,7 @@ public final class EpollNetwork implements Network {
 
     final SourceQuota<TlsLink> anonymousLinks;
     final ConnectWindow<TlsLink> connectWindow = new ConnectWindow<>(CONNECT_WINDOW_SIZE);
+    final ReadyQueue readyQueue = new ReadyQueue();
     /**
      * A link ends before it has sent this much, and its owner reconnects. RFC 8446 §5.5 allows an AES-GCM key 362 GiB, and
      * the binding of BoringSSL cannot start a key update.
@@ -71,7 +71,6 @@ public final class EpollNetwork implements Network {
     private final WaitContext waitContext = new WaitContext();
     private final LinkBuffers buffers = new LinkBuffers();
     private final Set<Selectable> selectables = new HashSet<>();
-    private final ArrayDeque<Selectable> scheduled = new ArrayDeque<>();
     private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNs));
     private final PriorityQueue<DeferredFlush> deferredFlushes =
             new PriorityQueue<>(Comparator.comparingLong(DeferredFlush::dueNs));
@@ -127,7 +126,7 @@ public final class EpollNetwork implements Network {
         if (isClosed) {
             return 0;
         }
-        if (!hasFreshEvents) {
+        if (!hasFreshEvents && !readyQueue.isInRound()) {
             selectEvents(0, () -> false);
         }
         hasFreshEvents = false;
@@ -135,12 +134,7 @@ public final class EpollNetwork implements Network {
 
         try {
             closeRevokedLinks();
-            int eventCount = runDeferredFlushes() + runTasks() + runTimers();
-            for (int remaining = scheduled.size(); remaining > 0 && !isClosed; remaining--) {
-                scheduled.removeFirst().runScheduled();
-                eventCount++;
-            }
-            return eventCount;
+            return runDeferredFlushes() + runTasks() + runTimers() + readyQueue.serveSockets(this);
         } finally {
             isPolling = false;
             if (isClosed) {
@@ -164,7 +158,7 @@ public final class EpollNetwork implements Network {
     void awaitEvents(long timeoutNs, BooleanSupplier canBlock) {
         DeferredFlush flush = deferredFlushes.peek();
         long blockNs = flush == null ? timeoutNs : Math.min(timeoutNs, flush.dueNs() - System.nanoTime());
-        if (blockNs > 0 && !isClosed && scheduled.isEmpty()) {
+        if (blockNs > 0 && !isClosed && readyQueue.isEmpty()) {
             selectEvents(blockNs, canBlock);
             hasFreshEvents = true;
         }
@@ -213,10 +207,6 @@ public final class EpollNetwork implements Network {
         }
     }
 
-    void enqueue(Selectable selectable) {
-        scheduled.addLast(selectable);
-    }
-
     IoRegistration register(Selectable selectable) {
         pollingThread = Thread.currentThread();
         try {
@@ -233,6 +223,7 @@ public final class EpollNetwork implements Network {
 
     void removeSelectable(Selectable selectable) {
         selectables.remove(selectable);
+        readyQueue.removeSocket(selectable);
         SOCKET_COUNT.decrementAndGet();
     }
 
@@ -260,10 +251,8 @@ public final class EpollNetwork implements Network {
     }
 
     private int runTasks() {
-        // A saturated thread polls seldom, so its handshakes need a share of each poll instead of a fixed number.
-        int maxTaskCount = Math.max(TASKS_PER_POLL, scheduled.size());
         int taskCount = 0;
-        for (Runnable task; taskCount < maxTaskCount && !isClosed && (task = tasks.poll()) != null; taskCount++) {
+        for (Runnable task; taskCount < TASKS_PER_POLL && !isClosed && (task = tasks.poll()) != null; taskCount++) {
             task.run();
         }
         return taskCount;

@@ -22,6 +22,10 @@ abstract class Selectable implements EpollIoHandle {
     static final int FAILED = 0x08 | 0x10;
 
     final EpollNetwork network;
+
+    /** The {@link ReadyQueue}'s round in which this socket was last marked as busy. */
+    long busyRoundNumber;
+
     private @Nullable Socket socket;
     private @Nullable IoRegistration registration;
     private int interestEvents;
@@ -34,6 +38,9 @@ abstract class Selectable implements EpollIoHandle {
 
     /** Handles the epoll events since the last call, which are none if the socket scheduled itself. */
     abstract void process(int events);
+
+    /** Reads and writes what it can without an epoll event. */
+    void transferSpeculatively() {}
 
     /** Releases everything without calling a listener, because the network is closing. */
     abstract void abort();
@@ -56,7 +63,7 @@ abstract class Selectable implements EpollIoHandle {
     final void schedule() {
         if (!isScheduled) {
             isScheduled = true;
-            network.enqueue(this);
+            network.readyQueue.addSocket(this);
         }
     }
 

@@ -55,7 +55,7 @@ final class TlsHandshake {
         this.isServer = isServer;
     }
 
-    /** Starts the socket's connection to {@code address}, then calls {@code onComplete} on the pool's thread. */
+    /** Starts the socket's connection to {@code address}, then calls {@code onComplete} on the same thread. */
     void startConnecting(InetSocketAddress address, Runnable onComplete) {
         ConnectionThreads.getExecutor(kind)
                 .submitTask(
@@ -63,7 +63,7 @@ final class TlsHandshake {
                         () -> runStep(() -> socket.connect(address), "cannot connect to " + address, onComplete));
     }
 
-    /** Advances as far as the received bytes allow, then calls {@code onComplete} on the pool's thread. */
+    /** Advances as far as the received bytes allow, then calls {@code onComplete} on the same thread. */
     void startStep(Runnable onComplete) {
         RoundRobinExecutor executor = ConnectionThreads.getExecutor(kind);
         Runnable task = () -> runStep(this::advance, "TLS handshake failed", onComplete);

@@ -29,6 +29,9 @@ final class TlsLink extends Selectable implements Link {
     /** Bounds what one client can make a gateway process in one duty cycle. */
     private static final int CLIENT_READ_BYTES = 64 << 10;
 
+    /** A read of this size shows that the link carries much of its thread's traffic. */
+    private static final int BUSY_READ_BYTES = 8 << 10;
+
     /** Senders apply their own, lower limits. This one stops a sender that has none from exhausting the memory. */
     private static final int MAX_QUEUED_BYTES = 128 << 20;
 
@@ -319,6 +322,13 @@ final class TlsLink extends Selectable implements Link {
     }
 
     @Override
+    void transferSpeculatively() {
+        if (state == State.OPEN && isReadEnabled) {
+            transferData(READABLE | WRITABLE);
+        }
+    }
+
+    @Override
     void abort() {
         flushImmediately();
         state = State.CLOSED;
@@ -433,6 +443,10 @@ final class TlsLink extends Selectable implements Link {
             }
         } catch (IOException | RuntimeException e) {
             endReason = String.valueOf(e.getMessage());
+        }
+        // A gateway's requests all wait for its links to the operators, however little those carry.
+        if (input.getSize() >= BUSY_READ_BYTES || (kind == LinkKind.INTERNAL && !isServer)) {
+            network.readyQueue.markBusy(this);
         }
         try {
             deliverFrames(input);

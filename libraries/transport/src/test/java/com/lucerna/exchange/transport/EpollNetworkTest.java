@@ -76,6 +76,34 @@ class EpollNetworkTest {
     }
 
     @Test
+    void servesABoundedNumberOfSocketsInAPollAndABusyLinkInEach() {
+        Link busyLink = openInternalLink();
+        Network serverNetwork = networks.getFirst();
+        List<Link> quietLinks = new ArrayList<>();
+        for (int count = 0; count < 2 * ReadyQueue.MAX_SOCKETS_PER_POLL + 1; count++) {
+            quietLinks.add(networks.getLast().connect(address, LinkKind.INTERNAL, client));
+        }
+        pollUntil(() -> server.links.size() == quietLinks.size() + 1 && client.links.size() == server.links.size());
+        send(busyLink, new byte[10_000]);
+        busyLink.flush();
+        pollUntil(() -> server.frames.size() == 1);
+        while (serverNetwork.poll() > 0) {}
+        server.frames.clear();
+        for (Link link : quietLinks) {
+            send(link, new byte[1]);
+            link.flush();
+        }
+
+        serverNetwork.poll();
+        assertThat(server.frames).hasSizeLessThanOrEqualTo(ReadyQueue.MAX_SOCKETS_PER_POLL);
+        send(busyLink, new byte[2]);
+        busyLink.flush();
+        pollUntil(() -> server.frames.size() == quietLinks.size() + 1);
+
+        assertThat(server.frames.getLast()).as("the busy link does not wait for the round's end").hasSize(1);
+    }
+
+    @Test
     void writesPacedFramesInALaterPollOrAtTheClose() {
         Link link = openInternalLink();
         List<RoundTripTimes> kernelTimes = new ArrayList<>();

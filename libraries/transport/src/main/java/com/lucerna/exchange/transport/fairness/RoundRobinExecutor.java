@@ -8,6 +8,9 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the tasks of different sources in turn, so a source with a long queue delays another by one task. One source
@@ -20,6 +23,8 @@ public final class RoundRobinExecutor {
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
 
     private final SequencedMap<Object, Deque<Runnable>> tasksBySource = new LinkedHashMap<>();
+    private final ReentrantLock lock = new ReentrantLock();
+    private final AtomicInteger waitingCount = new AtomicInteger();
     private final Executor threads;
 
     public RoundRobinExecutor(Executor threads) {
@@ -37,10 +42,32 @@ public final class RoundRobinExecutor {
 
     private void addSubmission(Submission submission) {
         submissions.add(submission);
-        threads.execute(() -> takeTask().run());
+        waitingCount.incrementAndGet();
+        threads.execute(() -> {
+            lock.lock();
+            runTaskAndUnlock();
+        });
     }
 
-    private synchronized Runnable takeTask() {
+    /** Runs the next task on the calling thread if over {@code maxWaitingCount} wait, and returns whether it did. It never waits for the lock. */
+    public boolean tryRunExcessTask(int maxWaitingCount) {
+        return waitingCount.get() > maxWaitingCount && lock.tryLock() && runTaskAndUnlock();
+    }
+
+    private boolean runTaskAndUnlock() {
+        Runnable task;
+        try {
+            task = takeTask();
+        } finally {
+            lock.unlock();
+        }
+        if (task != null) {
+            task.run();
+        }
+        return task != null;
+    }
+
+    private @Nullable Runnable takeTask() {
         for (Submission submission; (submission = submissions.poll()) != null; ) {
             Deque<Runnable> tasks = tasksBySource.computeIfAbsent(submission.source, _ -> new ArrayDeque<>(1));
             if (submission.isFirst) {
@@ -50,6 +77,10 @@ public final class RoundRobinExecutor {
             }
         }
         Map.Entry<Object, Deque<Runnable>> first = tasksBySource.pollFirstEntry();
+        if (first == null) {
+            return null;
+        }
+        waitingCount.decrementAndGet();
         Runnable task = first.getValue().remove();
         if (!first.getValue().isEmpty()) {
             tasksBySource.putLast(first.getKey(), first.getValue());

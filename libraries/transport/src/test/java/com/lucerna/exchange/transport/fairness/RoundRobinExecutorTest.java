@@ -35,6 +35,18 @@ class RoundRobinExecutorTest {
         assertThat(startedTasks).containsExactly("a0", "first", "a1", "b0", "b1");
     }
 
+    @Test
+    void anotherThreadRunsOnlyTheExcessAndEachTaskRunsOnce() {
+        submitTasks("a", 4);
+
+        assertThat(executor.tryRunExcessTask(2)).isTrue();
+        assertThat(executor.tryRunExcessTask(2)).isTrue();
+        assertThat(executor.tryRunExcessTask(2)).isFalse();
+        assertThat(startedTasks).containsExactly("a0", "a1");
+        poolQueue.forEach(Runnable::run);
+        assertThat(startedTasks).containsExactly("a0", "a1", "a2", "a3");
+    }
+
     private void submitTasks(String source, int taskCount) {
         for (int index = 0; index < taskCount; index++) {
             String name = source + index;
