@@ -87,9 +87,10 @@ final class ClientOutput {
         }
     }
 
+    /** A refusal has the priority of an event, so under overload it shares the socket write of the connection's next results. */
     void sendRefusal(ClientConnection client, long firstSequence, int count, RefusalReason reason, int retryAfterMs) {
         metrics.countRefusals(reason, count);
-        send(
+        sendNotice(
                 client,
                 begin(refusedEncoder)
                         .firstSequence(firstSequence)

@@ -45,8 +45,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Linearizable reads. The leader answers small ones. For large ones it only supplies its position, and a
- * follower that has reached that position does the work, or for history an archive.
+ * Linearizable reads. The leader answers a few small ones at a time, because its engine runs them between the orders. For all others
+ * it only supplies its position, and a follower that has reached that position does the work, or for history an archive.
  */
 final class ReadService {
     /** A cheap query, sent for the position in its reply. */
@@ -61,6 +61,8 @@ final class ReadService {
 
     private static final long READ_TIMEOUT_NS = SECONDS.toNanos(5);
     private static final int MAX_LEADER_PAGE_SIZE = 64;
+    private static final int MAX_LEADER_READ_COUNT = 16;
+    private static final int MAX_FOLLOWER_QUERY_COUNT = 256;
     private static final long AWAITING_LEADER = -1;
 
     /** An archive names no log entry, so its reply waits for a reply of the leader that covers {@code position}. */
@@ -71,7 +73,6 @@ final class ReadService {
         final long readId;
         final long queryId;
         final byte[] query;
-        final boolean isForFollower;
         final boolean isPrivate;
         final @Nullable HistoryQueryDecoder historyQuery;
         final long receiveTimeNs;
@@ -81,6 +82,7 @@ final class ReadService {
         @Nullable
         ArchiveReply archiveReply;
 
+        boolean isForFollower;
         boolean isAccountChecked;
         boolean isStarted;
         boolean isRetryScheduled;
@@ -105,18 +107,21 @@ final class ReadService {
     }
 
     private final ShardParts parts;
-    private final Feeds feeds;
     private final ArchiveLinks archives;
     private final LinkedHashMap<Long, PendingRead> readsByQueryId = new LinkedHashMap<>();
     private final ArrayDeque<PendingRead> retryQueue = new ArrayDeque<>();
     private final ReadScheduler<PendingRead> scheduler = new ReadScheduler<>(this::startRead);
     private final ReadReplyEncoder replyEncoder = new ReadReplyEncoder();
     private final ReadRefusedEncoder refusedEncoder = new ReadRefusedEncoder();
+    private final SharedPositionQuery<PendingRead> positionQuery = new SharedPositionQuery<>();
+    private final QueryWindow<PendingRead> followerWindow;
     private long queryCount;
+    private int leaderReadCount;
 
     ReadService(ShardParts parts, Feeds feeds, List<InetSocketAddress> archiveAddresses, Network network) {
         this.parts = parts;
-        this.feeds = feeds;
+        followerWindow = new QueryWindow<>(
+                MAX_FOLLOWER_QUERY_COUNT, read -> feeds.sendQuery(read.queryId, read.client.accountId, read.query));
         archives = new ArchiveLinks(archiveAddresses, network, parts.clock(), this::onArchiveReply);
     }
 
@@ -187,6 +192,8 @@ final class ReadService {
     private boolean startRead(PendingRead pending) {
         pending.isStarted = readsByQueryId.containsKey(pending.queryId);
         if (pending.isStarted) {
+            pending.isForFollower |= leaderReadCount == MAX_LEADER_READ_COUNT;
+            leaderReadCount += pending.isForFollower ? 0 : 1;
             sendQuery(pending);
         }
         return pending.isStarted;
@@ -217,7 +224,7 @@ final class ReadService {
 
     private void sendQuery(PendingRead pending) {
         if (pending.minPosition != AWAITING_LEADER) {
-            feeds.sendQuery(pending.queryId, pending.client.accountId, pending.query);
+            followerWindow.addQuery(pending);
             return;
         }
         OperatorLink leader = parts.cluster().findLeader();
@@ -228,6 +235,9 @@ final class ReadService {
                 && HistoryQueries.namesOtherAccount(pending.historyQuery, pending.client.accountId)) {
             // An archive cannot tell an unknown account from one without events.
             leader.sendQuery(pending.queryId, pending.historyQuery.accountId(), ACCOUNT_QUERY);
+        } else if (pending.isForFollower && pending.historyQuery == null) {
+            positionQuery.addRead(pending);
+            sendPositionQueryIfDue();
         } else {
             leader.sendQuery(
                     pending.queryId, pending.client.accountId, pending.isForFollower ? POSITION_QUERY : pending.query);
@@ -243,6 +253,9 @@ final class ReadService {
 
     /** Schedules a repeat of the reads that await the leader, or of those that await a follower. */
     void resendQueries(boolean isToLeader) {
+        if (isToLeader) {
+            positionQuery.clearReads();
+        }
         for (PendingRead pending : readsByQueryId.values()) {
             if (pending.isStarted
                     && (pending.minPosition == AWAITING_LEADER) == isToLeader
@@ -253,6 +266,21 @@ final class ReadService {
     }
 
     void onLeaderReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
+        for (PendingRead covered : positionQuery.takeReads(queryId)) {
+            handleLeaderReply(covered.queryId, position, buffer, offset, length);
+        }
+        handleLeaderReply(queryId, position, buffer, offset, length);
+        sendPositionQueryIfDue();
+    }
+
+    private void sendPositionQueryIfDue() {
+        OperatorLink leader = parts.cluster().findLeader();
+        if (leader != null && positionQuery.tryStartQuery(queryCount + 1)) {
+            leader.sendQuery(++queryCount, 0, POSITION_QUERY);
+        }
+    }
+
+    private void handleLeaderReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
         PendingRead pending = readsByQueryId.get(queryId);
         if (pending == null || pending.minPosition != AWAITING_LEADER) {
             return;
@@ -309,6 +337,7 @@ final class ReadService {
             return;
         }
         if (length == 0 || position < pending.minPosition) {
+            followerWindow.removeQuery(pending);
             scheduleRetry(pending);
         } else {
             completeRead(pending, position, buffer, offset, length);
@@ -329,6 +358,8 @@ final class ReadService {
     private void removeRead(PendingRead pending, int replyBytes) {
         readsByQueryId.remove(pending.queryId);
         pending.client.pendingReadCount--;
+        leaderReadCount -= pending.isStarted && !pending.isForFollower ? 1 : 0;
+        followerWindow.removeQuery(pending);
         if (pending.isStarted && pending.historyQuery == null) {
             scheduler.finishRead(pending.client.getBudget(), replyBytes, parts.getTimeNs());
         }
@@ -352,6 +383,7 @@ final class ReadService {
             return;
         }
         scheduler.pollTimers(nowNs);
+        sendPositionQueryIfDue();
         for (int count = retryQueue.size(); count > 0; count--) {
             PendingRead pending = retryQueue.removeFirst();
             pending.isRetryScheduled = false;

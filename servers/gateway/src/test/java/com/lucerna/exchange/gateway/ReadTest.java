@@ -3,7 +3,9 @@ package com.lucerna.exchange.gateway;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
@@ -56,6 +58,49 @@ class ReadTest {
         fixture.publishThrough(11);
         fixture.advance(5);
         assertThat(client.takeReceived()).containsExactly("read at 11: depth 11 bids 99 asks 101");
+    }
+
+    @Test
+    void sendsOnlyAFewReadsOfAStormToTheLeaderAndOneQueryForTheOthers() {
+        fixture.requestsPerSecond = 1_000_000;
+        TestClient client = fixture.logIn(1, 0);
+        fixture.publishThrough(20);
+        fixture.leader.answerQueries();
+
+        for (int count = 0; count < 600; count++) {
+            client.sendRead(ACCOUNT_QUERY);
+        }
+
+        assertThat(fixture.leader.orderLink.flushedFrames)
+                .filteredOn(frame -> Messages.getTemplateId(frame, 0) == LinkQueryDecoder.TEMPLATE_ID)
+                .hasSize(16 + 16);
+        fixture.leader.answerQueries();
+        fixture.advance(10);
+        assertThat(client.takeReceived())
+                .as("the reads that arrived before a position query was sent")
+                .hasSize(16 + 16);
+        fixture.leader.answerQueries();
+        fixture.advance(10);
+        assertThat(client.takeReceived()).hasSize(568).allMatch(reply -> reply.startsWith("read at 20"));
+    }
+
+    @Test
+    void repeatsASharedPositionQueryAtTheNextLeader() {
+        TestClient client = fixture.logIn(1, 0);
+        fixture.publishThrough(20);
+        byte[] depthQuery = encode(
+                new DepthQueryEncoder(),
+                query -> query.marketId(TestFeedPort.MARKET_ID).levelCount(1));
+        client.sendRead(depthQuery);
+        client.sendRead(depthQuery);
+
+        fixture.electLeader(1);
+        for (int round = 0; round < 3; round++) {
+            fixture.advance(10);
+            fixture.leader.answerQueries();
+        }
+
+        assertThat(client.takeReceived()).hasSize(2).allMatch(reply -> reply.startsWith("read at 20"));
     }
 
     @Test
