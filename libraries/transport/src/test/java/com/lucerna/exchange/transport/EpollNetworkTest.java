@@ -100,7 +100,9 @@ class EpollNetworkTest {
         busyLink.flush();
         pollUntil(() -> server.frames.size() == quietLinks.size() + 1);
 
-        assertThat(server.frames.getLast()).as("the busy link does not wait for the round's end").hasSize(1);
+        assertThat(server.frames.getLast())
+                .as("the busy link does not wait for the round's end")
+                .hasSize(1);
     }
 
     @Test

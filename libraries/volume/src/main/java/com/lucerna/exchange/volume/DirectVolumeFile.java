@@ -2,6 +2,7 @@ package com.lucerna.exchange.volume;
 
 import static com.lucerna.exchange.volume.Volume.BLOCK_BYTES;
 
+import com.lucerna.exchange.config.DiskWriteHook;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -17,6 +18,8 @@ final class DirectVolumeFile implements VolumeFile {
     private static final int BULK_REQUEST_BYTES = 16 << 20;
     private static final ThreadLocal<ByteBuffer> BOUNCE_BUFFER =
             ThreadLocal.withInitial(() -> Volume.allocateBuffer(BOUNCE_BUFFER_BYTES));
+
+    private static final DiskWriteHook WRITE_HOOK = DiskWriteHook.loadProvider();
 
     private final Path path;
     private final FileChannel channel;
@@ -44,6 +47,7 @@ final class DirectVolumeFile implements VolumeFile {
         if (!isAligned(position, source)) {
             throw new IllegalArgumentException("unaligned write: position=" + position + " source=" + source);
         }
+        WRITE_HOOK.prepareWrite();
         try {
             long nextPosition = position;
             while (source.hasRemaining()) {

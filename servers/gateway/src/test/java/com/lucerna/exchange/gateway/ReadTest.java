@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
-import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.ArrayList;
 import java.util.List;

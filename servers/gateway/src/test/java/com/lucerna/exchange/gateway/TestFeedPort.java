@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.gateway.MemoryNetwork.MemoryLink;
 import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -151,11 +151,12 @@ final class TestFeedPort {
         int queryOffset = linkQuery.limit() + LinkQueryDecoder.queryHeaderLength();
         if (Messages.getTemplateId(linkQuery.buffer(), queryOffset) == AccountQueryDecoder.TEMPLATE_ID) {
             link.deliver(TestOperator.encodeReply(
-                    linkQuery.readId(), lastSequence, encode(new QueryErrorEncoder(), error -> error.code(ResultCode.OK))));
+                    linkQuery.readId(),
+                    lastSequence,
+                    encode(new QueryErrorEncoder(), error -> error.code(ResultCode.OK))));
             return;
         }
-        var query = wrapDecoder(
-                new DepthQueryDecoder(), linkQuery.buffer(), queryOffset);
+        var query = wrapDecoder(new DepthQueryDecoder(), linkQuery.buffer(), queryOffset);
         queriedLevelCount += query.levelCount();
         byte[] reply = query.marketId() != MARKET_ID && query.marketId() < FIRST_DEPTH_ONLY_MARKET_ID
                 ? encode(new QueryErrorEncoder(), error -> error.code(ResultCode.UNKNOWN_MARKET))

@@ -208,6 +208,7 @@ public final class Controller implements AutoCloseable {
         context.clock().sleepUntil(event.atSeconds());
         switch (event.action()) {
             case Event.KillGateway kill -> faults.killGateway(event.atSeconds(), kill);
+            case Event.StallDisks stall -> faults.stallDisks(stall);
             case Event.Funding funding -> settleFunding(funding.rateBps());
             case Event.StartCandidate start -> upgrades.startStandby(start);
             case Event.StopCandidate _ -> upgrades.stopStandby();

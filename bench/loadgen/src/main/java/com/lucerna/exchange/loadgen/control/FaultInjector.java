@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.control;
 
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.faults.DiskStalls;
 import com.lucerna.exchange.faults.DiskThrottle;
 import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.faults.ProcessFaults;
@@ -90,6 +91,12 @@ final class FaultInjector {
         cluster.startNode(gateway);
         setFaulty(gateway, false);
         context.observations().addInterval(Metric.FAULT, atSeconds, clock.getRunSeconds(), 0);
+    }
+
+    void stallDisks(Event.StallDisks event) {
+        double startSeconds = clock.getRunSeconds();
+        DiskStalls.stallDisks(cluster, () -> clock.sleepUntil(startSeconds + event.forSeconds()));
+        context.observations().addInterval(Metric.FAULT, startSeconds, clock.getRunSeconds(), 0);
     }
 
     private void runOnNode(double atSeconds, Event.Fault fault, Node node) {

@@ -87,6 +87,9 @@ public record Testbed(
         if (needsProcesses && access == Access.REMOTE) {
             return Optional.of("the servers are not processes of this machine");
         }
+        if (action instanceof Event.StallDisks && access != Access.OWNED) {
+            return Optional.of("it needs a cluster that the run starts");
+        }
         if (action instanceof Event.OldClusterCheckpoint && access == Access.REMOTE) {
             return Optional.of("it needs the operators' signing keys");
         }

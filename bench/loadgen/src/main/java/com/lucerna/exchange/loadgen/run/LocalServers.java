@@ -2,12 +2,14 @@ package com.lucerna.exchange.loadgen.run;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.SiteLayout;
+import com.lucerna.exchange.faults.DiskStalls;
 import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.loadgen.control.Testbed;
+import com.lucerna.exchange.loadgen.workload.Event;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.storage.LogSettings;
 import java.nio.charset.StandardCharsets;
@@ -59,6 +61,9 @@ public final class LocalServers implements AutoCloseable {
                 : DeploymentBuilder.createLocalCluster(directory, plan);
         if (!topology.isCpuPlacementEnabled()) {
             cluster.disableCpuPlacement();
+        }
+        if (!workload.listActions(Event.StallDisks.class).isEmpty()) {
+            DiskStalls.enableStalls(cluster);
         }
         network = Testbed.needsRelays(workload)
                 ? new NetworkFaults(cluster, Duration.ofNanos((long)

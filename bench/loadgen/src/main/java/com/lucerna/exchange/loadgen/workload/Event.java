@@ -24,7 +24,8 @@ public record Event(double atSeconds, Action action) {
             "old_cluster_checkpoint",
             "repeat_claims",
             "lose_site",
-            "kill_gateway");
+            "kill_gateway",
+            "stall_disks");
 
     /** The kind of an event, with its keys. */
     public sealed interface Action {}
@@ -53,6 +54,9 @@ public record Event(double atSeconds, Action action) {
 
     /** A gateway gets SIGKILL, and restarts after {@code forSeconds}. */
     public record KillGateway(int gatewayIndex, double forSeconds) implements Action {}
+
+    /** No server completes a disk write for {@code forSeconds}. */
+    public record StallDisks(double forSeconds) implements Action {}
 
     /** A new cluster starts from the checkpoint {@code fromEpoch} or a later one. */
     public record StartCandidate(boolean isDivergent, long fromEpoch) implements Action {}
@@ -116,6 +120,7 @@ public record Event(double atSeconds, Action action) {
             case "late_subscribers" ->
                 new LateSubscribers(table.readCount("count"), table.readInt("market", 1, marketCount));
             case "kill_gateway" -> new KillGateway(table.readInt("gateway", 0, 10_000), table.readNumber("for_s"));
+            case "stall_disks" -> new StallDisks(table.readPositiveNumber("for_s"));
             case "start_candidate" ->
                 new StartCandidate(
                         table.readKeyword("build", "compatible", "divergent").equals("divergent"),

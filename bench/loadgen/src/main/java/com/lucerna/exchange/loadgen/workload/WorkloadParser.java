@@ -59,6 +59,7 @@ final class WorkloadParser {
             "catch_up_s",
             "reconnect_s",
             "disconnect_cancel_ms",
+            "unexpected_disconnects",
             "orders_lost_to_handoff");
     private static final List<String> COVERAGE_BOUNDS = List.of(
             "min_business_reject_share",

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.gateway.command;
 
+import com.lucerna.exchange.config.DiskWriteHook;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.FileOwners;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
@@ -34,6 +35,8 @@ final class WitnessFile {
     private static final int VALUES_BYTES = VALUE_COUNT * Long.BYTES;
     private static final int FIRST_GENERATION_INDEX = 2;
     private static final int EXCLUSION_INDEX = FIRST_GENERATION_INDEX + WitnessState.MAX_GENERATION_COUNT;
+
+    private static final DiskWriteHook WRITE_HOOK = DiskWriteHook.loadProvider();
 
     private final Path directory;
     private final Path file;
@@ -122,6 +125,7 @@ final class WitnessFile {
 
     /** Returns once {@code state} would survive a power loss. */
     void saveState(WitnessState state) throws IOException {
+        WRITE_HOOK.prepareWrite();
         Files.write(file, encodeState(state), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     }
 
