@@ -43,7 +43,7 @@ final class RestoreStager {
             long verifiedEpoch,
             @Nullable CheckpointCertificate registered,
             @Nullable LogEntry lostAbort) {
-        for (int index = 0; index < deployment.exchange().gateways().size(); index++) {
+        for (int index : deployment.loadManifest().listGatewayIds()) {
             stageGateway(Deployment.getGatewayName(index), source.generation());
         }
         ClusterConfig cluster = deployment.loadCluster(source.generation());

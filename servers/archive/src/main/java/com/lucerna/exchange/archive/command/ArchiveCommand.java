@@ -17,7 +17,7 @@ public final class ArchiveCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
 
-    @Option(names = "--id", paramLabel = "N", description = "The number in the name of archive-N.toml. Default: 0.")
+    @Option(names = "--id", paramLabel = "N", description = "The archive's id. Default: 0.")
     private int archiveId;
 
     @Override

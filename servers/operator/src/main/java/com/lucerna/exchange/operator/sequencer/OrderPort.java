@@ -468,7 +468,9 @@ public final class OrderPort extends FrameListener {
                 reply.term(),
                 reply.releasedTerm(),
                 reply.releasedLogIndex(),
-                reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0);
+                (reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0)
+// Otherwise this operator's manifest lacks a gateway that may have released later entries.
+&& reply.gatewayIdCount() <= appliedGateways.idCount());
         if (!witnesses.getExcludedGateways().contains(shard.getGatewayIndex())) {
             witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex());
         }

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.simulator.cluster;
 
+import com.lucerna.exchange.operator.settings.GatewaySet;
+
 import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
@@ -54,7 +56,8 @@ public final class OperatorServer extends Server {
     private final boolean hasTwinEngine;
 
     private final List<SimulatedDisk> disks;
-    private LogSettings logSettings;
+    private GatewaySet gateways;
+private LogSettings logSettings;
     private List<MemoryVolume> diskImages;
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
 
@@ -76,6 +79,7 @@ public final class OperatorServer extends Server {
                 "operator-" + spec.getGeneration() + "-" + spec.operatorId(),
                 spec.getOwnConfig().host());
         this.spec = spec;
+gateways = spec.getInitialGateways();
         // A twin would not share a planted bug, and would report it before the clients could.
         hasTwinEngine = spec.operatorId() == 0
                 && scheduler.getRandom().nextBoolean()
@@ -136,8 +140,8 @@ public final class OperatorServer extends Server {
                                 process.createExecutor(this::drawRegistryCallNs),
                                 () -> false)),
                 this::wrapEngine);
-        node.getAgents().forEach((role, agent) -> {
-            switch (role) {
+        node.offerGateways(gateways);
+node.getAgents().forEach((role, agent) -> { switch (role) {
                 case SNAPSHOT -> process.addBlockingAgent(agent, () -> drawSyncNs(extraSnapshotSyncNs));
                 case REGISTRY -> process.addBlockingAgent(agent, this::drawRegistryCallNs);
                 case MEMORY -> {}
@@ -271,7 +275,12 @@ public final class OperatorServer extends Server {
         }
     }
 
-    public void declareArchivesLost() {
+    /** Installs a manifest with {@code newGateways}. */
+public void setGateways(GatewaySet newGateways) { gateways = newGateways; if (node != null) { node.offerGateways(newGateways); } }
+
+public boolean isGatewayRemovable(int gatewayIndex) { return node != null && node.isGatewayRemovable(gatewayIndex); }
+
+public void declareArchivesLost() {
         if (node != null) {
             node.getArchivePin().declareArchivesLost();
         }

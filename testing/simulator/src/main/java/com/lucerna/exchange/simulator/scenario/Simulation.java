@@ -1,5 +1,7 @@
 package com.lucerna.exchange.simulator.scenario;
 
+import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
+
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.engine.RulesVersion;
@@ -65,8 +67,13 @@ public final class Simulation {
         environment = new Environment(
                 shape, scheduler, fabric, checks, new ExecutionHistory(verdict), identity, registry, plantedBug);
         activeCluster = addCluster(config, null);
-        for (int index = 0; index < shape.shardCounts().size(); index++) {
-            gateways.add(new GatewayServer(environment, index, () -> endpoints));
+        var directory = new ClusterDirectory() {
+ @Override public List<ClusterEndpoints> getClusters() { return endpoints; }
+
+ @Override public int getGatewayIdCount() { return shape.shardCounts().size(); }
+};
+for (int index = 0; index < shape.shardCounts().size(); index++) {
+            gateways.add(new GatewayServer(environment, index, directory));
         }
         workload = new Workload(environment);
         injector = new FaultInjector(this);
