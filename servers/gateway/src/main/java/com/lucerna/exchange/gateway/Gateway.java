@@ -14,6 +14,7 @@ import com.lucerna.exchange.transport.Network;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;
 
@@ -35,7 +36,7 @@ public final class Gateway {
     private final Metrics metrics;
     private final AccountBudgets budgets = new AccountBudgets();
     private List<FeedSource> relays = List.of();
-    private List<InetSocketAddress> archives = List.of();
+    private final CopyOnWriteArrayList<InetSocketAddress> archives = new CopyOnWriteArrayList<>();
     private ExchangeHistory history = ExchangeHistory.ORIGINAL;
     private Set<Integer> revokedKeyIds = Set.of();
     private ShardRoles roles = new ShardRoles(1);
@@ -92,9 +93,9 @@ public final class Gateway {
         return history;
     }
 
-    /** Names the archives that answer history reads, before any shard is created. */
-    public void setArchives(List<InetSocketAddress> archives) {
-        this.archives = List.copyOf(archives);
+    /** Adds archives that answer history reads. Shards identify them by their index, so the list only grows. Any thread may call it. */
+    public void addArchives(List<InetSocketAddress> addresses) {
+        archives.addAllAbsent(addresses);
     }
 
     List<InetSocketAddress> getArchives() {

@@ -92,7 +92,7 @@ final class ShardFixture {
                 new Metrics());
         gateway.setRelays(relays);
         gateway.setHistory(history);
-        gateway.setArchives(List.of(ARCHIVE_ADDRESS));
+        gateway.addArchives(List.of(ARCHIVE_ADDRESS));
         relays.forEach(relay -> network.addServer(relay.address(), link -> {
             link.peer = relay.identity();
             relayLinks.add(link);

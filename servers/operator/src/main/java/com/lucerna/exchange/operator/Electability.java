@@ -66,7 +66,8 @@ final class Electability {
     void checkGateways(long nowNs) {
         isAwaitingGateways = isAwaitingGateways
                 && nowNs - createdNs < GATEWAY_RECONNECT_NS
-                && orderPort.getConnectedShardCount() < spec.listShardIds().size();
+                && orderPort.getConnectedShardCount()
+                        < orderPort.getAppliedGateways().shardIds().size();
     }
 
     boolean isElectable() {

@@ -116,9 +116,11 @@ final class GatewayServer implements AutoCloseable {
                 () -> gateway.getMasterSecrets().refreshSecrets(deployment, nodeName),
                 SECRETS_INTERVAL_MS);
         gateway.setHistory(ExchangeHistory.loadHistory(deployment));
-        gateway.setArchives(deployment.listArchiveIds().stream()
-                .map(id -> deployment.loadArchive(id).resolveAddress())
+        Runnable addArchives = () -> gateway.addArchives(directory.getManifest().archives().stream()
+                .map(archive -> InetSocketAddress.createUnresolved(archive.host(), archive.port()))
                 .toList());
+        addArchives.run();
+        startPeriodicTask("gateway-archives", addArchives, DIRECTORY_INTERVAL_MS);
         gateway.setRelays(RelayTree.listSources(deployment.exchange(), manifest.listGatewayIds(), gatewayIndex));
 
         startShards(gateway, watermarkStore, config.shardCount(), TlsCredentials.load(deployment, nodeName));

@@ -469,8 +469,8 @@ public final class OrderPort extends FrameListener {
                 reply.releasedTerm(),
                 reply.releasedLogIndex(),
                 (reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0)
-// Otherwise this operator's manifest lacks a gateway that may have released later entries.
-&& reply.gatewayIdCount() <= appliedGateways.idCount());
+                        // Otherwise this operator's manifest lacks a gateway that may have released later entries.
+                        && reply.gatewayIdCount() <= appliedGateways.idCount());
         if (!witnesses.getExcludedGateways().contains(shard.getGatewayIndex())) {
             witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex());
         }

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.simulator.cluster;
 
-import com.lucerna.exchange.operator.settings.GatewaySet;
-
 import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
@@ -14,6 +12,7 @@ import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
+import com.lucerna.exchange.operator.settings.GatewaySet;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
@@ -57,7 +56,7 @@ public final class OperatorServer extends Server {
 
     private final List<SimulatedDisk> disks;
     private GatewaySet gateways;
-private LogSettings logSettings;
+    private LogSettings logSettings;
     private List<MemoryVolume> diskImages;
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
 
@@ -79,7 +78,7 @@ private LogSettings logSettings;
                 "operator-" + spec.getGeneration() + "-" + spec.operatorId(),
                 spec.getOwnConfig().host());
         this.spec = spec;
-gateways = spec.getInitialGateways();
+        gateways = spec.getInitialGateways();
         // A twin would not share a planted bug, and would report it before the clients could.
         hasTwinEngine = spec.operatorId() == 0
                 && scheduler.getRandom().nextBoolean()
@@ -141,7 +140,8 @@ gateways = spec.getInitialGateways();
                                 () -> false)),
                 this::wrapEngine);
         node.offerGateways(gateways);
-node.getAgents().forEach((role, agent) -> { switch (role) {
+        node.getAgents().forEach((role, agent) -> {
+            switch (role) {
                 case SNAPSHOT -> process.addBlockingAgent(agent, () -> drawSyncNs(extraSnapshotSyncNs));
                 case REGISTRY -> process.addBlockingAgent(agent, this::drawRegistryCallNs);
                 case MEMORY -> {}
@@ -276,11 +276,18 @@ node.getAgents().forEach((role, agent) -> { switch (role) {
     }
 
     /** Installs a manifest with {@code newGateways}. */
-public void setGateways(GatewaySet newGateways) { gateways = newGateways; if (node != null) { node.offerGateways(newGateways); } }
+    public void setGateways(GatewaySet newGateways) {
+        gateways = newGateways;
+        if (node != null) {
+            node.offerGateways(newGateways);
+        }
+    }
 
-public boolean isGatewayRemovable(int gatewayIndex) { return node != null && node.isGatewayRemovable(gatewayIndex); }
+    public boolean isGatewayRemovable(int gatewayIndex) {
+        return node != null && node.isGatewayRemovable(gatewayIndex);
+    }
 
-public void declareArchivesLost() {
+    public void declareArchivesLost() {
         if (node != null) {
             node.getArchivePin().declareArchivesLost();
         }

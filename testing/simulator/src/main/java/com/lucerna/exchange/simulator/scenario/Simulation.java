@@ -1,10 +1,9 @@
 package com.lucerna.exchange.simulator.scenario;
 
-import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
-
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.settlement.Registry;
@@ -68,11 +67,17 @@ public final class Simulation {
                 shape, scheduler, fabric, checks, new ExecutionHistory(verdict), identity, registry, plantedBug);
         activeCluster = addCluster(config, null);
         var directory = new ClusterDirectory() {
- @Override public List<ClusterEndpoints> getClusters() { return endpoints; }
+            @Override
+            public List<ClusterEndpoints> getClusters() {
+                return endpoints;
+            }
 
- @Override public int getGatewayIdCount() { return shape.shardCounts().size(); }
-};
-for (int index = 0; index < shape.shardCounts().size(); index++) {
+            @Override
+            public int getGatewayIdCount() {
+                return shape.shardCounts().size();
+            }
+        };
+        for (int index = 0; index < shape.shardCounts().size(); index++) {
             gateways.add(new GatewayServer(environment, index, directory));
         }
         workload = new Workload(environment);

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lucerna.exchange.operator.settings.GatewaySet;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
@@ -7,8 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Changes of the manifest's gateways, with rolled-back disks and stale records. */
 class GatewayChangeTest {
@@ -21,7 +21,10 @@ class GatewayChangeTest {
     }
 
     private static GatewaySet selectGateways(Simulation simulation, long version, int idCount, Integer... removedIds) {
-        return GatewaySet.selectGateways(version, simulation.environment.identity().getConfig().gateways().subList(0, idCount), List.of(removedIds));
+        return GatewaySet.selectGateways(
+                version,
+                simulation.environment.identity().getConfig().gateways().subList(0, idCount),
+                List.of(removedIds));
     }
 
     /** Gateway 1 was added, and alone releases the later orders. The old disk images have the manifest from before that. */
@@ -38,13 +41,17 @@ class GatewayChangeTest {
             simulation.environment.executions().allowRevokedCommits();
             Runnable startHolder = holder.kill();
             Runnable startAdded = simulation.gateways.getLast().kill();
-            List<Runnable> restarts = followers.stream().map(follower -> follower.rollBackDisks(2)).toList();
+            List<Runnable> restarts = followers.stream()
+                    .map(follower -> follower.rollBackDisks(2))
+                    .toList();
             followers.forEach(follower -> follower.setGateways(selectGateways(simulation, 1, 1)));
             restarts.forEach(Runnable::run);
             startOld.run();
             simulation.runForMs(6_000);
 
-            assertThat(simulation.getActiveCluster().listReports()).hasSize(2).allMatch(report -> report.log().leaderId() < 0);
+            assertThat(simulation.getActiveCluster().listReports())
+                    .hasSize(2)
+                    .allMatch(report -> report.log().leaderId() < 0);
             followers.forEach(follower -> follower.setGateways(selectGateways(simulation, 2, 2)));
             startHolder.run();
             startAdded.run();
@@ -65,15 +72,22 @@ class GatewayChangeTest {
             assertThat(Scripts.getLeader(simulation).isGatewayRemovable(0)).isFalse();
 
             startLast.run();
-            simulation.waitUntil("gateway 0 to be removable", () -> Scripts.getLeader(simulation).isGatewayRemovable(0));
+            simulation.waitUntil(
+                    "gateway 0 to be removable",
+                    () -> Scripts.getLeader(simulation).isGatewayRemovable(0));
             List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
             operators.forEach(operator -> operator.setGateways(selectGateways(simulation, 1, 4, 0)));
-            simulation.waitUntil("the log to drop the exclusion", () -> Scripts.getLeader(simulation).matchesReport(report -> report.alarms().stream().noneMatch(alarm -> alarm.contains("is no witness"))));
+            simulation.waitUntil(
+                    "the log to drop the exclusion",
+                    () -> Scripts.getLeader(simulation)
+                            .matchesReport(report ->
+                                    report.alarms().stream().noneMatch(alarm -> alarm.contains("is no witness"))));
 
             // With the removed gateway still counted, two of four would be no majority that can exclude another.
             Runnable startSecond = simulation.gateways.get(1).kill();
             simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
-            List<Runnable> restarts = operators.stream().map(OperatorServer::cutPower).toList();
+            List<Runnable> restarts =
+                    operators.stream().map(OperatorServer::cutPower).toList();
             restarts.subList(1, 3).forEach(Runnable::run);
             assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
             restarts.getFirst().run();

@@ -84,6 +84,13 @@ public final class ClusterCommand implements Subcommand {
                 report.print(System.out);
                 status.alarms()
                         .forEach(alarm -> System.out.println("Alarm: " + alarm.source() + ": " + alarm.message()));
+                cluster.getDeployment()
+                        .loadManifest()
+                        .suspendedNodes()
+                        .forEach(
+                                name -> System.out.println(
+                                        "Pending: " + name
+                                                + " is suspended until its 'lucerna cluster' command has ended. Repeat one that was interrupted."));
                 System.out.println("Trading: " + status.trading().state() + ". "
                         + status.trading().reason());
             }
@@ -123,8 +130,7 @@ public final class ClusterCommand implements Subcommand {
             deployment.loadManifest().getSiteLayout().checkSurvivors("archives", List.of(host), 0);
             int archiveId = DeploymentBuilder.addArchive(deployment, host, publicKeys.createProvisioner());
             publicKeys.publishBundles(deployment);
-            System.out.println(
-                    "Created " + Deployment.getArchiveName(archiveId) + ". Gateways use it from their next start.");
+            System.out.println("Created " + Deployment.getArchiveName(archiveId) + ".");
         }
     }
 

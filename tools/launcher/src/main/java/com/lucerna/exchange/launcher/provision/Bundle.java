@@ -51,6 +51,10 @@ public record Bundle(
         return deployment.directory().resolve("bundles");
     }
 
+    static Path getFile(Deployment deployment, Node node) {
+        return getDirectory(deployment).resolve(node.getName() + ".bundle");
+    }
+
     /** Writes the current bundle of each server that holds its own keys, and returns their directory. */
     public static Path writeBundles(Deployment deployment) {
         Path directory = getDirectory(deployment);
@@ -69,7 +73,7 @@ public record Bundle(
                         Files.exists(keys.getDatabaseMarker()) ? PemCertificate.readText(keys.getDatabaseMarker()) : "",
                         secrets);
                 DurableFiles.replaceFile(
-                        directory.resolve(node.getName() + ".bundle"),
+                        getFile(deployment, node),
                         RegistryJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(bundle) + "\n",
                         DurableFiles.Access.PUBLIC);
             }

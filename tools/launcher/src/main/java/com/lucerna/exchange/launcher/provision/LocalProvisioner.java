@@ -70,6 +70,10 @@ final class LocalProvisioner implements Provisioner {
 
     @Override
     public void replaceKey(Deployment deployment, Node node, String host) {
+        if (!NodeFiles.isRevoked(deployment, node.getName())) {
+            NodeFiles.updatePin(deployment, node);
+            return;
+        }
         NodeFiles.revokeCertificate(deployment, node.getName());
         var tlsKey = CertificateAuthority.TlsKey.generateKey();
         SecretFiles.replacePrivateFile(deployment.getTlsKeyFile(node.getName()), tlsKey.privateKey());

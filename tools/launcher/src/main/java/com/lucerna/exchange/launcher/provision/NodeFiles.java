@@ -15,6 +15,7 @@ import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -68,9 +69,7 @@ public final class NodeFiles {
     }
 
     static String readSerialNumber(Deployment deployment, String nodeName) {
-        return PemCertificate.parseCertificate(PemCertificate.readText(deployment.getCertificateFile(nodeName)))
-                .getSerialNumber()
-                .toString(16);
+        return readCertificate(deployment, nodeName).getSerialNumber().toString(16);
     }
 
     static void writeCertificate(Deployment deployment, Node node, String host, String publicKey) {
@@ -78,7 +77,16 @@ public final class NodeFiles {
                 CertificateAuthority.load(deployment).certifyKey(node.getIdentity(), List.of(host), publicKey);
         DurableFiles.replaceFile(
                 deployment.getCertificateFile(node.getName()), certificate, DurableFiles.Access.PUBLIC);
-        PinnedKeys.fromDeployment(deployment).updatePin(PemCertificate.parseCertificate(certificate));
+        updatePin(deployment, node);
+    }
+
+    /** Pins the key of the present certificate, which an interrupted command can have written alone. */
+    static void updatePin(Deployment deployment, Node node) {
+        PinnedKeys.fromDeployment(deployment).updatePin(readCertificate(deployment, node.getName()));
+    }
+
+    private static X509Certificate readCertificate(Deployment deployment, String nodeName) {
+        return PemCertificate.parseCertificate(PemCertificate.readText(deployment.getCertificateFile(nodeName)));
     }
 
     /** Creates the empty log that lets an operator vote in its cluster's first election. */

@@ -4,12 +4,10 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ManifestDraft;
-import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.transport.PemCertificate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -52,18 +50,7 @@ record NodeMoves(LocalCluster cluster, Map<Node, String> hostsByNode, Provisione
         Deployment deployment = cluster.getDeployment();
         deployment.updateManifest(siteChange.andThen(draft ->
                 hostsByNode.keySet().stream().filter(node -> !isRecorded(node)).forEach(node -> addMove(draft, node))));
-        hostsByNode.forEach((node, host) -> {
-            if (NodeFiles.isRevoked(deployment, node.getName())) {
-                provisioner.replaceKey(deployment, node, host);
-            }
-            // An interrupted command can have written the certificate alone.
-            if (provisioner.hasFixedPorts()) {
-                provisioner.provisionNode(deployment, node, host);
-            }
-            PinnedKeys.fromDeployment(deployment)
-                    .updatePin(PemCertificate.parseCertificate(
-                            PemCertificate.readText(deployment.getCertificateFile(node.getName()))));
-        });
+        hostsByNode.forEach((node, host) -> provisioner.replaceKey(deployment, node, host));
     }
 
     /** Returns whether an earlier run of the command has put this move into the manifest. */

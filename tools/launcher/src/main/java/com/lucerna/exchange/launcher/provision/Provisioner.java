@@ -27,6 +27,6 @@ public interface Provisioner {
     /** Throws unless it has a TLS key for the existing {@code node} that differs from the certified one. It writes nothing. */
     void checkNewKey(Deployment deployment, Node node);
 
-    /** Revokes the certificate of the existing {@code node}, and certifies its new TLS key. It can be repeated after a crash. */
+    /** Certifies a new TLS key of {@code node} in place of the one that the manifest revokes. It can be repeated after a crash. */
     void replaceKey(Deployment deployment, Node node, String host);
 }

@@ -3,7 +3,6 @@ package com.lucerna.exchange.launcher.provision;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.KeyDirectory;
-import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
@@ -41,9 +40,7 @@ record RemoteProvisioner(Path publicKeyDirectory) implements Provisioner {
             }
             NodeFiles.writeCertificate(deployment, node, host, publicKeys.tlsKey());
         }
-        // An interrupted command can have written the certificate alone.
-        PinnedKeys.fromDeployment(deployment)
-                .updatePin(PemCertificate.parseCertificate(PemCertificate.readText(keys.getCertificateFile())));
+        NodeFiles.updatePin(deployment, node);
         TomlFiles.write(keys.getPublicKeysFile(), publicKeys);
     }
 

@@ -2,6 +2,7 @@ package com.lucerna.exchange.launcher.provision;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ManifestDraft;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -9,6 +10,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.replication.state.ClusterState;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -85,6 +87,10 @@ public final class ServerChanges {
                 draft.suspendedNodes.remove(node.getName());
                 draft.removedGatewayIds.add(node.id());
             }));
+            gateways.stream()
+                    .map(node -> Bundle.getFile(deployment, node))
+                    .filter(Files::exists)
+                    .forEach(DurableFiles::deleteFile);
             publishFiles("Install the bundles once more on every host");
             return gateways;
         });
