@@ -6,7 +6,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | Id | State | Bug |
 | --- | --- | --- |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
-| [fifth-audit-02](bugs/fifth-audit-02-late-answer-with-stalled-majority.md) | open | A request waits over 1 s for its answer while a majority's disks are stalled |
+| [fifth-audit-02](bugs/fifth-audit-02-late-answer-with-stalled-majority.md) | fixed | A request waits over 1 s for its answer while a majority's disks are stalled |
 | [fifth-sdk-05](bugs/fifth-sdk-05-partial-ticker-during-replay.md) | fixed | A restarted gateway serves a partial ticker while fills are replayed |
 | [fifth-servers-01](bugs/fifth-servers-01-accept-loss-exceeds-mirror-body.md) | fixed | A very large loss cannot be accepted with a separate mirror |
 | [fifth-time-02](bugs/fifth-time-02-expired-deferral-deadline.md) | fixed | A stop with an expired deferral deadline does not wait |

@@ -44,14 +44,17 @@ class Session:
     async def run_session(self) -> None:
         gateway_index = self.account_id + self._slot
         while True:
+            delay_s = 0.0
             try:
                 with contextlib.closing(
                     await self.context.open_connection(gateway_index % len(self.context.deployment.gateways))
                 ) as connection:
                     await self._serve_connection(connection)
             except OSError:
-                await asyncio.sleep(self.generator.uniform(0, 0.3))
+                delay_s = self.generator.uniform(0, 0.3)
+            # The end of a connection answers its requests, so the reconnect delay must not count as their wait.
             self.handle_disconnect()
+            await asyncio.sleep(delay_s)
             gateway_index += self.generator.randrange(len(self.context.deployment.gateways))
 
     async def _serve_connection(self, connection: Connection) -> None:
