@@ -19,6 +19,8 @@ final class OverloadControl {
     private static final int GROWTH_INTERVAL_COUNT = 3;
     /** The time that the cluster has to execute the backlog of a stall. */
     private static final long MAX_BACKLOG_NS = MILLISECONDS.toNanos(700);
+    /** A queue that the cluster executes in less time starts no overload, so a load just under the capacity keeps its bursts. */
+    private static final long MIN_START_DELAY_NS = MILLISECONDS.toNanos(50);
     /** Results that arrive below this share of the previous second's request rate show a slowdown. */
     private static final double MIN_RESULT_RATE_RATIO = 0.75;
     /** Overload ends after this time without a refusal. */
@@ -91,8 +93,8 @@ final class OverloadControl {
         boolean isGrowing = minUnansweredCount > Math.max(queueLimit, previousMinUnansweredCount);
         growthCount = isAtUsualRate && isGrowing ? growthCount + 1 : 0;
         backlogNs = minUnansweredCount <= queueLimit ? 0 : backlogNs + (isAtUsualRate ? elapsedNs : 0);
-        isOverloaded = growthCount >= GROWTH_INTERVAL_COUNT
-                || backlogNs > MAX_BACKLOG_NS
+        boolean isQueueLong = SECONDS.toNanos(unansweredCount) > answersPerSecond * MIN_START_DELAY_NS;
+        isOverloaded = (isQueueLong && (growthCount >= GROWTH_INTERVAL_COUNT || backlogNs > MAX_BACKLOG_NS))
                 || (isOverloaded && nowNs - lastRefusalNs < RECOVERY_TIME_NS);
         intervalStartNs = nowNs;
         previousMinUnansweredCount = minUnansweredCount;

@@ -103,6 +103,16 @@ class OverloadTest {
     }
 
     @Test
+    void refusesNothingForAnExcessThatWaitsUnder50Ms() {
+        runFor(1_000, 90, CAPACITY_PER_MS);
+        runFor(400, 110, CAPACITY_PER_MS);
+        runFor(1_000, 90, CAPACITY_PER_MS);
+
+        assertThat(maxLatencyMs).isBetween(40, 50);
+        assertThat(refusedCounts).isEmpty();
+    }
+
+    @Test
     void earlierJitterDoesNotLengthenTheQueueOfAnOverload() {
         for (int second = 0; second < 3; second++) {
             runFor(150, 20, 0);

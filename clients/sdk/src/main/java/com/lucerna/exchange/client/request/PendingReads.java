@@ -2,6 +2,7 @@ package com.lucerna.exchange.client.request;
 
 import com.lucerna.exchange.client.connection.FrameCodecs;
 import com.lucerna.exchange.transport.Link;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +44,14 @@ public final class PendingReads {
 
     /** Returns the ids of the reads submitted up to {@code submitTimeMs}. */
     public List<Long> listReadIds(long submitTimeMs) {
-        return reads.entrySet().stream()
-                .takeWhile(entry -> entry.getValue().submitTimeMs() <= submitTimeMs)
-                .map(Map.Entry::getKey)
-                .toList();
+        List<Long> readIds = new ArrayList<>();
+        for (Map.Entry<Long, PendingRead> entry : reads.entrySet()) {
+            if (entry.getValue().submitTimeMs() > submitTimeMs) {
+                break;
+            }
+            readIds.add(entry.getKey());
+        }
+        return readIds;
     }
 
     public boolean isEmpty() {
