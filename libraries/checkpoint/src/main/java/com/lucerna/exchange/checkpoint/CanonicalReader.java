@@ -29,13 +29,14 @@ public final class CanonicalReader {
         return new String(readBytes(), StandardCharsets.UTF_8);
     }
 
-    /** Reads the string that names a format and its version, and throws unless it is {@code expectedTag}. */
-    public void readTag(String expectedTag) {
+    /** Returns the string that names a format and its version, and throws unless it is one of {@code expectedTags}. */
+    public String readTag(String... expectedTags) {
         String tag = readString();
-        if (!tag.equals(expectedTag)) {
+        if (!List.of(expectedTags).contains(tag)) {
             throw new IllegalArgumentException("unsupported format tag=" + tag.substring(0, Math.min(tag.length(), 64))
-                    + ", expected=" + expectedTag);
+                    + ", expected=" + String.join(" or ", expectedTags));
         }
+        return tag;
     }
 
     public byte[] readBytes() {

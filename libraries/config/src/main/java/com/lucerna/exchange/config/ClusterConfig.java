@@ -1,5 +1,6 @@
 package com.lucerna.exchange.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.lucerna.exchange.config.ConfigChecks.checkFormatVersion;
 import static com.lucerna.exchange.config.ConfigChecks.checkHost;
 import static com.lucerna.exchange.config.ConfigChecks.checkPort;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param sourceGeneration the cluster that this one takes over from, or 0 if it starts from genesis
  * @param rulesVersion the trading rules that this cluster applies once it is active
  * @param electionTimeoutMs the shortest silence of a leader that starts an election
+ * @param adoptsState whether it takes over the source cluster's last checkpoint without replaying its log; the file omits false, because earlier releases refuse the key
  */
 public record ClusterConfig(
         int formatVersion,
@@ -21,7 +23,13 @@ public record ClusterConfig(
         int sourceGeneration,
         int rulesVersion,
         int electionTimeoutMs,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean adoptsState,
         List<OperatorConfig> operators) {
+    public ClusterConfig(
+            int formatVersion, int generation, int sourceGeneration, int rulesVersion, int electionTimeoutMs, List<OperatorConfig> operators) {
+        this(formatVersion, generation, sourceGeneration, rulesVersion, electionTimeoutMs, /* adoptsState= */ false, operators);
+    }
+
     public ClusterConfig {
         checkFormatVersion(formatVersion);
         checkRange("generation", generation, 1, Integer.MAX_VALUE);

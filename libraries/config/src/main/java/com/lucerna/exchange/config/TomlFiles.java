@@ -1,6 +1,8 @@
 package com.lucerna.exchange.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -71,10 +73,24 @@ public final class TomlFiles {
     /** Converts {@code tree}; {@code sourceName} starts each error message. */
     public static <T> T convertTree(JsonNode tree, Class<T> type, String sourceName) {
         try {
-            return MAPPER.treeToValue(tree, type);
+            return MAPPER.treeToValue(addOmittedFlags(tree, type), type);
         } catch (JacksonException exception) {
             throw new UserInputException(sourceName + ": " + describeFailure(exception), exception);
         }
+    }
+
+    /** A boolean component with {@link JsonInclude} is not written if it is false, and may be missing. */
+    private static JsonNode addOmittedFlags(JsonNode tree, Class<?> type) {
+        if (!type.isRecord() || !(tree.deepCopy() instanceof ObjectNode completed)) {
+            return tree;
+        }
+        for (RecordComponent component : type.getRecordComponents()) {
+            if (component.getType() == boolean.class && component.getAccessor().isAnnotationPresent(JsonInclude.class)) {
+                String key = PropertyNamingStrategies.SNAKE_CASE.nameForField(null, null, component.getName());
+                completed.putIfAbsent(key, completed.booleanNode(false));
+            }
+        }
+        return completed;
     }
 
     public static ObjectNode toTree(Object value) {

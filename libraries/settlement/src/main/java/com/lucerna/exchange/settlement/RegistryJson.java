@@ -1,5 +1,7 @@
 package com.lucerna.exchange.settlement;
 
+import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.Approval;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -25,6 +27,8 @@ public final class RegistryJson {
             .addMixIn(OwnerFundingRequest.class, OptionalSignature.class)
             .addMixIn(Deposit.class, OptionalOwnerKey.class)
             .addMixIn(ClusterRecord.class, OptionalSignature.class)
+            .addMixIn(Announcement.class, OptionalAdoption.class)
+            .addMixIn(Approval.class, OptionalAdoption.class)
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -60,6 +64,13 @@ public final class RegistryJson {
         @JsonInclude(JsonInclude.Include.NON_NULL)
         @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
         Object ownerKey();
+    }
+
+    private interface OptionalAdoption {
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
+        boolean adoptsState();
     }
 
     private interface OptionalSignature {

@@ -184,7 +184,8 @@ final class ConsensusParts {
                         gateways,
                         standbyHealth,
                         orderPort,
-                        standbys.getArchivePin());
+                        standbys.getArchivePin(),
+                        registry);
         commitSender = new CommitSender(spec, signingKey, raft, replica, witnesses, standbys, orderPort);
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));

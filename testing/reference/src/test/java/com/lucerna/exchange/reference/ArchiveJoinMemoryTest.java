@@ -93,7 +93,7 @@ final class ArchiveJoinMemoryTest {
             writer.appendEntry(createEpochEnd(2));
             var indexer = new HistoryIndexer(
                     log,
-                    () -> List.of(new StartState(0, 1, () -> Optional.of(state))),
+                    () -> List.of(new StartState(0, 1, 0, () -> Optional.of(state))),
                     store,
                     () -> 0,
                     Runnable::run,

@@ -290,7 +290,7 @@ final class ArchivedHistory implements AutoCloseable {
         return new HistoryIndexer(
                 log,
                 () -> statePositions.stream()
-                        .map(position -> new StartState(0, position, () -> Optional.of(createState(position))))
+                        .map(position -> new StartState(0, position, 0, () -> Optional.of(createState(position))))
                         .toList(),
                 store,
                 () -> expiryTimeMs,

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.replay;
 
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.LogEntry;
+import java.io.Writer;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -47,20 +50,9 @@ public final class ReplayCommand extends OfflineCommand {
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        try (ReplaySource history = ContinuedHistory.openSource(deployment, source, startEpoch, archiveName);
-                HttpRegistry registry = isOffline ? null : HttpRegistry.createClient(deployment);
+        try (HttpRegistry registry = isOffline ? null : HttpRegistry.createClient(deployment);
                 TraceFile.Writer trace = traceFile == null ? null : new TraceFile.Writer(traceFile)) {
-            reportDamage(history, out);
-            var replayer = new Replayer(
-                    history,
-                    epoch ->
-                            registry == null ? history.findCertifiedCheckpoint(epoch) : findRegistered(registry, epoch),
-                    out);
-            Replayer.Report report = replayer.replayHistory(lastPosition, (entry, outputs, offset, length) -> {
-                if (trace != null && entry.getPosition() > untracedPosition) {
-                    trace.writeStep(entry, outputs, offset, length);
-                }
-            });
+            Replayer.Report report = replayFromEpoch(deployment, startEpoch, registry, trace, out);
             out.println("position=" + report.state().getPosition() + " messages=" + report.messageCount()
                     + " messages_per_s=" + Math.round(report.messageCount() * 1e9 / Math.max(1, report.executionNs()))
                     + " checkpoints_reproduced=" + report.verifiedCount());
@@ -73,5 +65,48 @@ public final class ReplayCommand extends OfflineCommand {
             }
             return 0;
         }
+    }
+
+    /** After a mismatch in a cluster whose state was adopted, continues from that state and returns the later report. */
+    private Replayer.Report replayFromEpoch(
+            Deployment deployment,
+            @Nullable Long epoch,
+            @Nullable HttpRegistry registry,
+            TraceFile.@Nullable Writer trace,
+            PrintWriter out) {
+        long adoptedEpoch;
+        try (ReplaySource history = ContinuedHistory.openSource(deployment, source, epoch, archiveName)) {
+            reportDamage(history, out);
+            var replayer = new Replayer(
+                    history,
+                    ended -> registry == null ? history.findCertifiedCheckpoint(ended) : findRegistered(registry, ended),
+                    out);
+            Replayer.Report report = replayer.replayHistory(lastPosition, (entry, outputs, offset, length) -> {
+                if (trace != null && entry.getPosition() > untracedPosition) {
+                    trace.writeStep(entry, outputs, offset, length);
+                }
+            });
+            adoptedEpoch = report.mismatch() == null ? 0 : findAdoptedEpoch(history, report.state().copy());
+            if (adoptedEpoch == 0 || (epoch != null && adoptedEpoch <= epoch)) {
+                return report;
+            }
+            out.println("warning: " + report.mismatch());
+            out.println("epoch=" + adoptedEpoch + " status=adopted");
+        }
+        return replayFromEpoch(deployment, adoptedEpoch, registry, trace, out);
+    }
+
+    /** Returns the first epoch to start from after the cluster that is active in {@code state}, if its successor adopted the state, or 0. */
+    private long findAdoptedEpoch(ReplaySource history, ClusterState state) {
+        int generation = state.getGeneration();
+        ReplaySource.Entries entries = history.openEntries();
+        for (LogEntry entry; state.getGeneration() == generation && (entry = entries.readNextEntry()) != null && entry.getPosition() <= lastPosition; ) {
+            state.applyEntry(entry);
+        }
+        if (state.getAdoptingGeneration() <= generation) {
+            return 0;
+        }
+        long sealedEpoch = state.getPlan().handoffEpoch() - 1;
+        return history.listStartEpochs().values().stream().filter(epoch -> epoch >= sealedEpoch).findFirst().orElse(sealedEpoch);
     }
 }

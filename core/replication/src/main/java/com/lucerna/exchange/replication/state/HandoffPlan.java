@@ -14,13 +14,18 @@ import org.agrona.MutableDirectBuffer;
  *
  * @param handoffEpoch the first epoch of the new cluster
  * @param membershipDigest {@link #digestMembership} of the new cluster, by which it recognizes the announcement as its own
+ * @param adoptsState whether the new cluster loads the snapshot at SEAL, and reproduces none of the results before it
  */
 public record HandoffPlan(
-        long announcementId, long handoffEpoch, int generation, int rulesVersion, String membershipDigest) {
+        long announcementId, long handoffEpoch, int generation, int rulesVersion, String membershipDigest, boolean adoptsState) {
     public static final int ENCODED_BYTES = 24 + OutputChain.HASH_BYTES;
 
     /** The plan of a state in {@link HandoffPhase#NONE}. */
     public static final HandoffPlan NONE = new HandoffPlan(0, 0, 0, 0, "00".repeat(OutputChain.HASH_BYTES));
+
+    public HandoffPlan(long announcementId, long handoffEpoch, int generation, int rulesVersion, String membershipDigest) {
+        this(announcementId, handoffEpoch, generation, rulesVersion, membershipDigest, /* adoptsState= */ false);
+    }
 
     /** Returns, in hexadecimal, the SHA-256 of the operators' raw public keys in the order of their ids. */
     public static String digestMembership(List<byte[]> publicKeys) {
@@ -36,16 +41,18 @@ public record HandoffPlan(
                 buffer.getLong(offset, LITTLE_ENDIAN),
                 buffer.getLong(offset + 8, LITTLE_ENDIAN),
                 buffer.getInt(offset + 16, LITTLE_ENDIAN),
-                buffer.getInt(offset + 20, LITTLE_ENDIAN),
-                HexFormat.of().formatHex(digest));
+                buffer.getShort(offset + 20, LITTLE_ENDIAN),
+                HexFormat.of().formatHex(digest),
+                buffer.getShort(offset + 22, LITTLE_ENDIAN) != 0);
     }
 
-    /** Writes the components in order, {@link #ENCODED_BYTES} in all. */
+    /** Writes {@link #ENCODED_BYTES}: the ids, the epoch and the generation, an int16 rules version, an int16 {@code adoptsState}, and the digest. */
     public void encode(MutableDirectBuffer buffer, int offset) {
         buffer.putLong(offset, announcementId, LITTLE_ENDIAN);
         buffer.putLong(offset + 8, handoffEpoch, LITTLE_ENDIAN);
         buffer.putInt(offset + 16, generation, LITTLE_ENDIAN);
-        buffer.putInt(offset + 20, rulesVersion, LITTLE_ENDIAN);
+        buffer.putShort(offset + 20, (short) Math.min(rulesVersion, Short.MAX_VALUE), LITTLE_ENDIAN);
+        buffer.putShort(offset + 22, (short) (adoptsState ? 1 : 0), LITTLE_ENDIAN);
         buffer.putBytes(offset + 24, HexFormat.of().parseHex(membershipDigest));
     }
 }

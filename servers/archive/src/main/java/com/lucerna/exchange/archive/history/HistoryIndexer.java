@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.history;
 
+import com.lucerna.exchange.archive.replay.OutputMismatchException;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
 import com.lucerna.exchange.archive.index.Row;
@@ -44,6 +45,7 @@ public final class HistoryIndexer implements Agent {
     private static final int FULL_BATCH_BYTES = 16 << 20;
 
     private static final long BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long ADOPTION_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** The index holds the outputs of every entry up to this one. */
@@ -83,6 +85,10 @@ public final class HistoryIndexer implements Agent {
     private long submittedPosition;
     private long lastSubmitNs;
     private long retryTimeNs;
+    /** The state after the entry whose outputs ended the last run. */
+    private @Nullable ClusterState mismatchedState;
+
+    private long nextAdoptionCheckNs;
     private volatile IndexedState indexed = IndexedState.NONE;
     private volatile @Nullable String alarm;
 
@@ -127,6 +133,7 @@ public final class HistoryIndexer implements Agent {
         this.clock = clock;
         retryTimeNs = clock.nanoTime();
         lastSubmitNs = retryTimeNs;
+        nextAdoptionCheckNs = retryTimeNs;
     }
 
     /** Sets what runs, on any thread, after each change of {@link #getIndexedState()}. */
@@ -163,6 +170,10 @@ public final class HistoryIndexer implements Agent {
                 retryTimeNs = clock.nanoTime();
                 endRun();
             }
+            if (mismatchedState != null && clock.nanoTime() - nextAdoptionCheckNs >= 0) {
+                nextAdoptionCheckNs = clock.nanoTime() + ADOPTION_CHECK_INTERVAL_NS;
+                skipToAdoptedState(mismatchedState);
+            }
             if (run == null && clock.nanoTime() - retryTimeNs >= 0) {
                 startRun();
             }
@@ -173,6 +184,7 @@ public final class HistoryIndexer implements Agent {
             if (e instanceof DamagedArchiveException && run != null) {
                 minStartPosition = run.replay.getState().getPosition() + 1;
             } else {
+                mismatchedState = e instanceof OutputMismatchException && run != null ? run.replay.getState() : null;
                 retryTimeNs = clock.nanoTime() + RETRY_INTERVAL_NS;
             }
             endRun();
@@ -180,7 +192,21 @@ public final class HistoryIndexer implements Agent {
         }
     }
 
+    /** Lets the next run start after the cluster whose results this release does not reproduce, if its state was adopted. */
+    private void skipToAdoptedState(ClusterState failed) {
+        stateLister.get().stream()
+                .filter(state -> state.position() >= failed.getPosition() && state.adoptingGeneration() > failed.getGeneration())
+                .findFirst()
+                .ifPresent(state -> {
+                    LOGGER.warn("the history has a gap up to the adopted state at position={}", state.position());
+                    minStartPosition = state.position();
+                    retryTimeNs = clock.nanoTime();
+                    alarm = null;
+                });
+    }
+
     private void startRun() {
+        mismatchedState = null;
         store.verifyBase();
         OptionalLong truncatedPosition = log.findTruncatedPosition();
         if (truncatedPosition.isPresent()) {

@@ -33,7 +33,7 @@ public final class ArchiveReplay implements AutoCloseable {
     /**
      * Executes the next entry and returns it, or null if the archive does not hold it.
      *
-     * @throws IllegalStateException if the result is not the one that the operators verified
+     * @throws OutputMismatchException if the result is not the one that the operators verified
      */
     public @Nullable LogEntry executeNextEntry(OutputBuffer outputs) {
         long position = getState().getPosition() + 1;
@@ -50,8 +50,7 @@ public final class ArchiveReplay implements AutoCloseable {
         chain.appendOutputs(position, getState().getTimeMs(), outputs.getArray(), offset, outputs.getLength() - offset);
         if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
                 && entry.getExpectedHashPrefix() != chain.getHashPrefix()) {
-            throw new IllegalStateException(
-                    "the output hash at position=" + position + " differs from the one that the operators verified");
+            throw new OutputMismatchException(position);
         }
         return entry;
     }

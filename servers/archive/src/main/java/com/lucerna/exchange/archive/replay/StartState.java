@@ -16,9 +16,10 @@ import java.util.function.Supplier;
 /**
  * A state from which the archived log can be executed.
  *
+ * @param adoptingGeneration see {@link ClusterState#getAdoptingGeneration}
  * @param loader returns nothing if the state's file is damaged
  */
-public record StartState(long epoch, long position, Supplier<Optional<RestoredEpoch>> loader) {
+public record StartState(long epoch, long position, int adoptingGeneration, Supplier<Optional<RestoredEpoch>> loader) {
     /** Returns the genesis, if the log starts there, and the snapshots, as far as this release runs their rules. */
     public static List<StartState> listStates(Deployment deployment, ArchivedLog log, SnapshotCatalog catalog) {
         List<StartState> states = new ArrayList<>();
@@ -26,13 +27,13 @@ public record StartState(long epoch, long position, Supplier<Optional<RestoredEp
                 && deployment.listGenerations().contains(1)) {
             ClusterConfig cluster = deployment.loadCluster(1);
             if (RulesVersion.isSupported(cluster.rulesVersion())) {
-                states.add(new StartState(0, 0, () -> Optional.of(ReplaySource.createGenesis(deployment, cluster))));
+                states.add(new StartState(0, 0, 0, () -> Optional.of(ReplaySource.createGenesis(deployment, cluster))));
             }
         }
         for (ArchivedSnapshot snapshot : catalog.listSnapshots()) {
             if (RulesVersion.isSupported(snapshot.getCheckpoint().rulesVersion())) {
                 states.add(new StartState(
-                        snapshot.getCheckpoint().epoch(), snapshot.getPosition(), () -> catalog.loadState(snapshot)));
+                        snapshot.getCheckpoint().epoch(), snapshot.getPosition(), snapshot.adoptingGeneration(), () -> catalog.loadState(snapshot)));
             }
         }
         return states;

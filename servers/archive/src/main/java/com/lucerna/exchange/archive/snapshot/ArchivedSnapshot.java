@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.snapshot;
 
+import com.lucerna.exchange.replication.state.ClusterState;
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
@@ -29,8 +30,10 @@ import org.agrona.ExpandableArrayBuffer;
 /**
  * A snapshot file: an int32 length, a header with the certificate and the log time, an int32 length, the manifest, and
  * one Zstandard stream of all chunks.
+ *
+ * @param adoptingGeneration see {@link ClusterState#getAdoptingGeneration}
  */
-public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, long timeMs) {
+public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, long timeMs, int adoptingGeneration) {
     static final String EXTENSION = ".snapshot";
 
     private static final String TAG = "lucerna.archived-snapshot.v1";
@@ -63,10 +66,11 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
             ChunkDescriptor first = manifest.chunks().getFirst();
             var buffer = new ExpandableArrayBuffer(first.length());
             snapshot.readChunk(chunks, first, buffer);
-            if (ClusterChunk.decode(buffer, 0, first.length()).copyState().getTimeMs() != snapshot.timeMs()) {
+            ClusterState state = ClusterChunk.decode(buffer, 0, first.length()).copyState();
+            if (state.getTimeMs() != snapshot.timeMs()) {
                 throw new DamagedArchiveException(file, "timeMs=" + snapshot.timeMs() + " is not that of its state");
             }
-            return snapshot;
+            return new ArchivedSnapshot(file, snapshot.certificate, snapshot.timeMs, state.getAdoptingGeneration());
         });
     }
 
@@ -86,7 +90,7 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
                 var chunks = new ZstdInputStreamNoFinalizer(input)) {
             CanonicalReader header = readSection(input);
             header.readTag(TAG);
-            var snapshot = new ArchivedSnapshot(file, CheckpointCertificate.readFrom(header), header.readLong());
+            var snapshot = new ArchivedSnapshot(file, CheckpointCertificate.readFrom(header), header.readLong(), 0);
             SnapshotManifest manifest = SnapshotManifest.readFrom(readSection(input));
             if (!manifest.getCheckpoint().equals(snapshot.getCheckpoint())) {
                 throw new DamagedArchiveException(file, "its manifest and its certificate differ");

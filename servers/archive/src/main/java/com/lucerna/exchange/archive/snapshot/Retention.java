@@ -22,7 +22,7 @@ final class Retention {
 
     /**
      * Returns those before the base, and those after it except the two newest and the first of each UTC day, of each
-     * cluster generation and of each of {@code ranges}.
+     * cluster generation and of each of {@code ranges}, and those that a cluster adopts.
      */
     static List<ArchivedSnapshot> listObsolete(
             List<ArchivedSnapshot> snapshots, List<LogRange> ranges, long expiryTimeMs) {
@@ -35,6 +35,7 @@ final class Retention {
             if (previous.timeMs() / DAY_MS == snapshot.timeMs() / DAY_MS
                     && previous.getCheckpoint().generation()
                             == snapshot.getCheckpoint().generation()
+                    && snapshot.adoptingGeneration() <= previous.adoptingGeneration()
                     && ranges.stream()
                             .anyMatch(range -> range.isContinuationOf(previous.getPosition())
                                     && range.isContinuationOf(snapshot.getPosition()))) {

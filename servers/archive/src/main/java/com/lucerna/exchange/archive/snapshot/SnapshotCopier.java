@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Downloads the snapshot of the latest registered checkpoint when one is due, and deletes what has expired. After a hole it
- * first tries the previous checkpoint, because the history resumes only at a snapshot.
+ * first tries the previous checkpoint, because the history resumes only at a snapshot. An adopted state is always due, because a correct release cannot compute it.
  */
 public final class SnapshotCopier implements Agent {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCopier.class);
@@ -102,11 +102,12 @@ public final class SnapshotCopier implements Agent {
 
     private boolean isPreviousSnapshotDue(Checkpoint previous) {
         List<LogRange> ranges = log.listRanges();
-        return ranges.size() > 1
+        boolean isAdopted = clusters.isAdopted(previous);
+        return ranges.size() > (isAdopted ? 0 : 1)
                 && previousFailureCount < ClusterDescription.MAX_MEMBER_COUNT
                 && ranges.getLast().isContinuationOf(previous.inputPosition())
                 && catalog.listSnapshots().stream()
-                        .noneMatch(snapshot -> ranges.getLast().isContinuationOf(snapshot.getPosition()));
+                        .noneMatch(snapshot -> isAdopted ? snapshot.getPosition() >= previous.inputPosition() : ranges.getLast().isContinuationOf(snapshot.getPosition()));
     }
 
     private boolean isSnapshotDue(Checkpoint latest) {
@@ -121,6 +122,7 @@ public final class SnapshotCopier implements Agent {
         ArchivedSnapshot newest = snapshots.getLast();
         return latest.inputPosition() > newest.getPosition()
                 && (!ranges.getLast().isContinuationOf(newest.getPosition())
+                        || clusters.isAdopted(latest)
                         || latest.generation() != newest.getCheckpoint().generation()
                         || log.getLastTimeMs() - newest.timeMs()
                                 >= TimeUnit.SECONDS.toMillis(settings.snapshotIntervalS()));

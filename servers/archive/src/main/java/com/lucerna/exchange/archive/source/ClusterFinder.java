@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.source;
 
+import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.config.ClusterConfig;
@@ -33,7 +34,7 @@ public final class ClusterFinder {
     private final Registry registry;
     private final int archiveId;
     private volatile List<InetSocketAddress> archiveAddresses = List.of();
-    private List<ClusterRecord> records = List.of();
+    private volatile List<ClusterRecord> records = List.of();
     private volatile NavigableMap<Integer, ClusterDescription> clusters = new TreeMap<>();
     private volatile @Nullable CheckpointCertificate latestCertificate;
     private volatile @Nullable CheckpointCertificate previousCertificate;
@@ -119,6 +120,14 @@ public final class ClusterFinder {
 
     public Collection<ClusterDescription> listClustersFrom(int generation) {
         return clusters.tailMap(generation, true).values();
+    }
+
+    /** Returns whether a cluster takes over the state of {@code checkpoint} without reproducing it. */
+    public boolean isAdopted(Checkpoint checkpoint) {
+        return records.stream()
+                .anyMatch(record -> record.state() != ClusterRecord.State.ABORTED
+                        && record.announcement().adoptsState()
+                        && record.announcement().handoffEpoch() == checkpoint.epoch() + 1);
     }
 
     public @Nullable CheckpointCertificate getLatestCertificate() {

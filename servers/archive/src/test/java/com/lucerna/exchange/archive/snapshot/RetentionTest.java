@@ -38,6 +38,6 @@ class RetentionTest {
         var digest = new Digest(new byte[Digest.LENGTH_BYTES]);
         var checkpoint = new Checkpoint("test", hour < 36 ? 1 : 2, hour, hour, 2, digest, digest, digest, 0, 0);
         return new ArchivedSnapshot(
-                Path.of("hour-" + hour), new CheckpointCertificate(checkpoint, List.of()), hour * HOUR_MS);
+                Path.of("hour-" + hour), new CheckpointCertificate(checkpoint, List.of()), hour * HOUR_MS, 0);
     }
 }

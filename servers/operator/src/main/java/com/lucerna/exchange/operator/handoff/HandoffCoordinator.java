@@ -29,6 +29,9 @@ public final class HandoffCoordinator implements EpochEnder {
     private static final int ID_ENTRY_BYTES = LogEntry.HEADER_BYTES + Long.BYTES;
     private static final long NO_REPORT = Long.MAX_VALUE;
     private static final long INITIAL_LAG_LIMIT_MS = 10;
+    /** The time for saving, registering, downloading and loading the largest state. */
+    private static final long ADOPTION_TIMEOUT_MS = 120_000;
+
     private static final long MAX_POSTPONEMENT_MS = 2000;
 
     /** A stalled green takes {@code handoffMaxLagMs} to exceed that limit again, so it is observed for this much longer. */
@@ -124,7 +127,7 @@ public final class HandoffCoordinator implements EpochEnder {
         ClusterState state = replica.getSubmittedState();
         StandbyProgress report =
                 state.getPhase() == HandoffPhase.ANNOUNCED ? standbys.findReadyReport(state.getPlan()) : null;
-        if (report != null && state.getTimeMs() - report.verifiedTimeMs >= settings.handoffMaxLagMs()) {
+        if (report != null && computeLagMs(state.getPlan(), report, state.getTimeMs()) >= settings.handoffMaxLagMs()) {
             unsteadyUntilMs = state.getTimeMs() + settings.handoffMaxLagMs() + STEADY_MARGIN_MS;
         }
     }
@@ -233,9 +236,13 @@ public final class HandoffCoordinator implements EpochEnder {
 
     /** A report names the log time that green has reached, so an old report counts as lag. */
     private long getLagMs(long timeMs) {
-        StandbyProgress report =
-                standbys.findReadyReport(appender.getProjectedState().getPlan());
-        return report == null ? NO_REPORT : timeMs - report.verifiedTimeMs;
+        HandoffPlan plan = appender.getProjectedState().getPlan();
+        StandbyProgress report = standbys.findReadyReport(plan);
+        return report == null ? NO_REPORT : computeLagMs(plan, report, timeMs);
+    }
+
+    private static long computeLagMs(HandoffPlan plan, StandbyProgress report, long timeMs) {
+        return plan.adoptsState() ? 0 : timeMs - report.verifiedTimeMs;
     }
 
     /** On every operator, signs the ABORT certificate that the registry still lacks. Call it periodically. */
@@ -259,7 +266,7 @@ public final class HandoffCoordinator implements EpochEnder {
         sealTerm = raft.getTerm();
         sealIndex = appender.getLastAppendedIndex();
         sealTimeNs = clock.nanoTime();
-        reportTimeoutMs = Math.min(settings.handoffTimeoutMs() + lagMs, OperatorSettings.MAX_HANDOFF_TIMEOUT_MS);
+        reportTimeoutMs = appender.getProjectedState().getPlan().adoptsState() ? ADOPTION_TIMEOUT_MS : Math.min(settings.handoffTimeoutMs() + lagMs, OperatorSettings.MAX_HANDOFF_TIMEOUT_MS);
         return true;
     }
 

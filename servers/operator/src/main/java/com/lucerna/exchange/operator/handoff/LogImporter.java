@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.handoff;
 
+import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ControlEntries;
@@ -96,6 +97,7 @@ public final class LogImporter implements OperatorLink.Handler {
     private final StateRestorer restorer;
     private final LogAppender appender;
     private final StandbyReporter reporter;
+    private final @Nullable StateAdopter adopter;
     private final StandbyHealth health;
     private final CommitReceiver commitReceiver;
     private final SnapshotService snapshots;
@@ -133,7 +135,9 @@ public final class LogImporter implements OperatorLink.Handler {
             GatewayReachability gateways,
             StandbyHealth health,
             OrderPort orderPort,
-            ArchivePin archivePin) {
+            ArchivePin archivePin,
+            RegistryFeed registry) {
+        adopter = spec.cluster().adoptsState() ? new StateAdopter(spec, replica, restorer, snapshots, registry) : null;
         this.archivePin = archivePin;
         this.spec = spec;
         this.sourceCluster = sourceCluster;
@@ -147,7 +151,7 @@ public final class LogImporter implements OperatorLink.Handler {
         this.snapshots = snapshots;
         announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
         this.health = health;
-        reporter = new StandbyReporter(spec, replica, health, appender, snapshots, gateways, clock.nanoTime());
+        reporter = new StandbyReporter(spec, replica, health, appender, snapshots, gateways, adopter, clock.nanoTime());
         commitReceiver = new CommitReceiver(spec, sourceCluster, appender, orderPort, reporter);
         orderPort.setHandoffFrameHandler(commitReceiver::onGatewayFrame);
         lastFullReachNs = clock.nanoTime() - REACH_REPORT_DELAY_NS;
@@ -177,6 +181,9 @@ public final class LogImporter implements OperatorLink.Handler {
                         && (state.getPlan().generation() != spec.getGeneration()
                                 || snapshots.getStatus().registeredEpoch()
                                         >= state.getPlan().handoffEpoch()));
+        if (adopter != null && !controlEntries.isActivated()) {
+            adopter.loadSealedStateIfDue();
+        }
         if (!controlEntries.isActivated()) {
             health.transferLeadershipIfUnhealthy(nowNs);
         }
@@ -199,7 +206,11 @@ public final class LogImporter implements OperatorLink.Handler {
     }
 
     private boolean isImporting() {
-        return !isFinished && appender.isReady() && appender.getProjectedState().getGeneration() < spec.getGeneration();
+        ClusterState state = appender.getProjectedState();
+        return !isFinished
+                && appender.isReady()
+                && state.getGeneration() < spec.getGeneration()
+                && (adopter == null || state.getPhase() == HandoffPhase.SEALED);
     }
 
     private long getNextPosition() {
@@ -298,7 +309,7 @@ public final class LogImporter implements OperatorLink.Handler {
                         .thenComparing(source -> source.isLeader));
         if (currentSource != null) {
             currentSource.isRequested = true;
-            currentSource.stream.restartStream(position, Long.MAX_VALUE);
+            currentSource.stream.restartStream(position, adopter == null ? Long.MAX_VALUE : position + 1);
         } else if (Arrays.stream(sources).anyMatch(source -> source.prunedPosition >= position)) {
             restorer.requestLaterState(position, "the source cluster has pruned position=" + position);
         }
@@ -340,16 +351,17 @@ public final class LogImporter implements OperatorLink.Handler {
     /** Returns how far this operator's executed log time may be behind blue's; -1 if that is unknown. */
     public long getLagMs() {
         long knownLagMs = getKnownLagMs();
-        return knownLagMs < 0
-                ? -1
+        return knownLagMs < 0 || adopter != null
+                ? knownLagMs
                 : knownLagMs + TimeUnit.NANOSECONDS.toMillis(health.getUnobservedNs(clock.nanoTime()));
     }
 
     /** The same, as far as blue has reported its verified log time. */
     private long getKnownLagMs() {
-        return sourceTimeMs == 0 || !replica.isLoaded()
-                ? -1
-                : Math.max(0, sourceTimeMs - hasher.getEngineStatus().getTimeMs());
+        if (sourceTimeMs == 0 || !replica.isLoaded()) {
+            return -1;
+        }
+        return adopter != null ? 0 : Math.max(0, sourceTimeMs - hasher.getEngineStatus().getTimeMs());
     }
 
     /** For the status: ignores shards that were reached a moment ago, as on a busy machine. */

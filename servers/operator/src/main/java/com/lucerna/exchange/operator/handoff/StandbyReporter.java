@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.handoff;
 
+import org.jspecify.annotations.Nullable;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
@@ -30,6 +31,7 @@ public final class StandbyReporter {
     private final LogAppender appender;
     private final SnapshotService snapshots;
     private final GatewayReachability gateways;
+    private final @Nullable StateAdopter adopter;
     private final String membershipDigest;
     private final byte[] hash = new byte[OutputChain.HASH_BYTES];
     private int sourceShardCount;
@@ -46,7 +48,9 @@ public final class StandbyReporter {
             LogAppender appender,
             SnapshotService snapshots,
             GatewayReachability gateways,
+            @Nullable StateAdopter adopter,
             long nowNs) {
+        this.adopter = adopter;
         this.spec = spec;
         this.replica = replica;
         this.controlEntries = replica.getControlEntries();
@@ -60,9 +64,9 @@ public final class StandbyReporter {
         lastReportNs = nowNs - INTERVAL_NS;
     }
 
-    /** Returns whether this operator's engine has computed, since its last restore, a digest that blue certified. */
+    /** Returns whether this operator's engine has computed, since its last restore, a digest that blue certified, or needs none. */
     public boolean hasReproducedDigest() {
-        return replica.isLoaded() && snapshots.getStatus().reproducedEpoch() > replica.getBaseEpoch();
+        return replica.isLoaded() && (adopter != null || snapshots.getStatus().reproducedEpoch() > replica.getBaseEpoch());
     }
 
     /**
@@ -121,11 +125,13 @@ public final class StandbyReporter {
         lastReportNs = nowNs;
         reportedPosition = progress.getVerifiedPosition();
         isActivationReported = controlEntries.isActivated();
-        if (isReady()) {
+        if (adopter != null) {
+            replica.copyBaseOutputHash(hash);
+        } else if (isReady()) {
             hasher.getHistory().copyHash(progress.getVerifiedIndex(), hash);
         }
         report.announcementId(getOwnAnnouncementId())
-                .neededEpoch(replica.isLoaded() ? replica.getSubmittedState().getEpoch() : 0)
+                .neededEpoch(getNeededEpoch())
                 .verifiedPosition(reportedPosition)
                 .verifiedTimeMs(progress.getVerifiedTimeMs())
                 .isReady(FrameWriter.toFlag(isReady()))
@@ -135,24 +141,32 @@ public final class StandbyReporter {
                 .putHash(hash, 0, hash.length);
     }
 
+    private long getNeededEpoch() {
+        if (!replica.isLoaded()) {
+            return 0;
+        }
+        return adopter == null ? replica.getSubmittedState().getEpoch() : snapshots.getStatus().registeredEpoch() + 1;
+    }
+
     private boolean isReady() {
         return appender.isReady()
                 && hasReproducedDigest()
                 && health.canServeAsLeader()
                 && getMissingShardCount() == 0
-                && hasher.getHistory().contains(progress.getVerifiedIndex());
+                && (adopter != null || hasher.getHistory().contains(progress.getVerifiedIndex()));
     }
 
     private long getOwnAnnouncementId() {
         ClusterState state = replica.getSubmittedState();
-        return state.getPhase().isPending() && isOwnPlan(state.getPlan())
-                ? state.getPlan().announcementId()
-                : 0;
+        HandoffPlan loggedPlan = state.getPhase().isPending() ? state.getPlan() : HandoffPlan.NONE;
+        HandoffPlan plan = adopter == null ? loggedPlan : adopter.getAnnouncedPlan();
+        return isOwnPlan(plan) ? plan.announcementId() : 0;
     }
 
     private boolean isOwnPlan(HandoffPlan plan) {
         return plan.generation() == spec.getGeneration()
                 && plan.rulesVersion() == spec.cluster().rulesVersion()
+                && plan.adoptsState() == spec.cluster().adoptsState()
                 && plan.membershipDigest().equals(membershipDigest);
     }
 }

@@ -46,6 +46,7 @@ public final class Replica {
 
     private long baseEpoch;
     private long basePosition;
+    private byte[] baseOutputHash = new byte[OutputChain.HASH_BYTES];
     private long baseIndex;
     /** The next entry to submit, if it must wait for its commit. */
     private long commitRequiredIndex;
@@ -101,6 +102,7 @@ public final class Replica {
 
         baseEpoch = restored.cluster().getEndedEpoch();
         basePosition = submittedState.getPosition();
+        baseOutputHash = restored.cluster().getOutputHash();
         boolean isAlignedWithLog = restored.address().generation() == generation;
         long index = isAlignedWithLog ? restored.address().index() : 0;
         long term = isAlignedWithLog ? restored.address().term() : 0;
@@ -111,8 +113,7 @@ public final class Replica {
         controlEntries.startAt(index, submittedState);
         hasher.startHashing(restored.cluster(), isAlignedWithLog);
         submitLoad(
-                new StateMachine(submittedState.copy(), restored.engine()),
-                restored.cluster().getOutputHash());
+                new StateMachine(submittedState.copy(), restored.engine()), baseOutputHash);
         isLoaded = true;
     }
 
@@ -224,6 +225,10 @@ public final class Replica {
 
     public long getBasePosition() {
         return basePosition;
+    }
+
+    public void copyBaseOutputHash(byte[] target) {
+        System.arraycopy(baseOutputHash, 0, target, 0, baseOutputHash.length);
     }
 
     public ExecutionProgress getProgress() {

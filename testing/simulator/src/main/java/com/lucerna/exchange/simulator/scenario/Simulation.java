@@ -173,7 +173,7 @@ public final class Simulation {
     }
 
     /** Creates the next generation, which takes over from the active cluster, without starting it. */
-    SimulatedCluster createStandby(int operatorCount) {
+    SimulatedCluster createStandby(int operatorCount, boolean adoptsState) {
         ClusterConfig config = environment
                 .identity()
                 .createClusterConfig(
@@ -181,7 +181,9 @@ public final class Simulation {
                         activeCluster.getConfig().generation(),
                         RulesVersion.CURRENT,
                         operatorCount);
-        return addCluster(config, activeCluster);
+        return addCluster(
+                new ClusterConfig(config.formatVersion(), config.generation(), config.sourceGeneration(), config.rulesVersion(), config.electionTimeoutMs(), adoptsState, config.operators()),
+                activeCluster);
     }
 
     void startCluster(SimulatedCluster cluster) {

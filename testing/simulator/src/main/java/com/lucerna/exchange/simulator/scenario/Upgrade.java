@@ -35,15 +35,19 @@ final class Upgrade {
     private final Simulation simulation;
     private final Scheduler scheduler;
     private final Registry registry;
-    private final long announcementId;
+    private long announcementId;
     private long handoffEpoch;
 
     Upgrade(Simulation simulation, int operatorCount) {
+        this(simulation, operatorCount, /* adoptsState= */ false);
+    }
+
+    Upgrade(Simulation simulation, int operatorCount, boolean adoptsState) {
         this.simulation = simulation;
         scheduler = simulation.environment.scheduler();
         registry = simulation.environment.registry().getReliableAccess();
         blue = simulation.getActiveCluster();
-        green = simulation.createStandby(operatorCount);
+        green = simulation.createStandby(operatorCount, adoptsState);
         announcementId = 100L + green.getConfig().generation();
     }
 
@@ -78,7 +82,8 @@ final class Upgrade {
                 announcementId,
                 DeploymentIdentities.describeCluster(green.getConfig()),
                 green.getConfig().rulesVersion(),
-                handoffEpoch);
+                handoffEpoch,
+                green.getConfig().adoptsState());
         scheduler.writeTrace(
                 "announcing generation=" + green.getConfig().generation() + " for handoffEpoch=" + handoffEpoch);
         for (int operatorId = 0; operatorId <= blue.getOperators().size() / 2; operatorId++) {
@@ -92,6 +97,12 @@ final class Upgrade {
         }
         registry.postAnnouncement(SignedAnnouncement.signAnnouncement(
                 announcement, simulation.environment.identity().getAdministratorKey()));
+    }
+
+    /** Announces the same cluster after an abort. */
+    void announceAgain() {
+        announcementId += 100;
+        announce();
     }
 
     long getBlueEpoch() {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.system.cluster;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.launcher.JavaLauncher;
@@ -45,10 +46,14 @@ final class DocumentedCommands {
 
     /** Runs one block of a section, fails if any command does, and returns the output. */
     String runBlock(String heading, int blockIndex) throws IOException, InterruptedException {
+        return runBlock(heading, blockIndex, UnaryOperator.identity());
+    }
+
+    String runBlock(String heading, int blockIndex, UnaryOperator<String> edit) throws IOException, InterruptedException {
         String section = page.split("\n## " + heading + "\n", -1)[1].split("\n## ", -1)[0];
         String block =
                 SHELL_BLOCK.matcher(section).results().toList().get(blockIndex).group(1);
-        var builder = new ProcessBuilder("bash", "-euxc", block).redirectErrorStream(true);
+        var builder = new ProcessBuilder("bash", "-euxc", edit.apply(block)).redirectErrorStream(true);
         builder.environment().putAll(variables);
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -99,7 +99,7 @@ public final class DeploymentBuilder {
                         Stream.concat(Stream.of(plan.registryHost()), hosts.stream())
                                 .toList()));
         ClusterConfig cluster =
-                builder.planCluster(plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs());
+                builder.planCluster(plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs(), /* adoptsState= */ false);
         List<DeploymentManifest.Archive> archives = mapWithIndex(archiveHosts, builder::planArchive);
 
         SettingsCheck.checkAllTables(deployment);
@@ -122,6 +122,17 @@ public final class DeploymentBuilder {
             int sourceGeneration,
             int rulesVersion,
             Provisioner provisioner) {
+        return addGeneration(deployment, hosts, sourceGeneration, rulesVersion, /* adoptsState= */ false, provisioner);
+    }
+
+    /** The same, for a cluster that may {@linkplain ClusterConfig#adoptsState adopt the state}. */
+    public static ClusterConfig addGeneration(
+            Deployment deployment,
+            List<String> hosts,
+            int sourceGeneration,
+            int rulesVersion,
+            boolean adoptsState,
+            Provisioner provisioner) {
         return ProvisioningLock.callWithLock(deployment, () -> {
             var builder = new DeploymentBuilder(deployment, provisioner);
             ClusterConfig cluster = builder.planCluster(
@@ -129,7 +140,8 @@ public final class DeploymentBuilder {
                     deployment.listGenerations().getLast() + 1,
                     sourceGeneration,
                     rulesVersion,
-                    deployment.loadCluster(sourceGeneration).electionTimeoutMs());
+                    deployment.loadCluster(sourceGeneration).electionTimeoutMs(),
+                    adoptsState);
             builder.provisionNodes(deployment);
             // A failed 'upgrade retire' of an earlier release can have left it.
             DurableFiles.deleteFile(deployment.getRetiredMarker(cluster.generation()));
@@ -239,7 +251,7 @@ public final class DeploymentBuilder {
     }
 
     private ClusterConfig planCluster(
-            List<String> hosts, int generation, int sourceGeneration, int rulesVersion, int electionTimeoutMs) {
+            List<String> hosts, int generation, int sourceGeneration, int rulesVersion, int electionTimeoutMs, boolean adoptsState) {
         List<OperatorConfig> operators = mapWithIndex(hosts, (id, host) -> {
             Node node = Node.ofOperator(generation, id);
             return planNode(
@@ -249,7 +261,7 @@ public final class DeploymentBuilder {
                             host, port, port + 1, port + 2, port + 3, port + 4, provisioner.getVerifyingKey(node)));
         });
         ClusterConfig cluster = checkInput(() -> new ClusterConfig(
-                FORMAT_VERSION, generation, sourceGeneration, rulesVersion, electionTimeoutMs, operators));
+                FORMAT_VERSION, generation, sourceGeneration, rulesVersion, electionTimeoutMs, adoptsState, operators));
         // This refuses two operators with one key.
         checkInput(() -> DeploymentIdentities.describeCluster(cluster));
         return cluster;

@@ -33,7 +33,8 @@ record Approvals(Deployment deployment, Registry registry) {
                 deployment.exchange().exchangeId(),
                 announcementId,
                 DeploymentIdentities.describeCluster(standby),
-                standby.rulesVersion());
+                standby.rulesVersion(),
+                standby.adoptsState());
         for (Node node : listLocalApprovers(standby)) {
             registry.postApproval(SignedApproval.signApproval(
                     approval, node.id(), DeploymentIdentities.loadSigningKey(deployment, node.getName())));

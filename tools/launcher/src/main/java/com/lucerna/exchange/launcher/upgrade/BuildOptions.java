@@ -28,6 +28,15 @@ final class BuildOptions {
     @Option(names = "--operator-count", paramLabel = "N", description = "3 to 5. Default: that of the active cluster.")
     private @Nullable Integer operatorCount;
 
+    @Option(
+            names = "--adopt-state",
+            description = "Replaces a release that miscomputes: loads its last checkpoint without a replay. Trading pauses for that.")
+    private boolean adoptsState;
+
+    boolean adoptsState() {
+        return adoptsState;
+    }
+
     JavaLauncher createLauncher() {
         return distribution == null ? JavaLauncher.forThisBuild() : JavaLauncher.forDistribution(distribution);
     }

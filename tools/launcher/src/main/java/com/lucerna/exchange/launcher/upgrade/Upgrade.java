@@ -57,6 +57,7 @@ public final class Upgrade {
     private final LocalCluster cluster;
     private final Deployment deployment;
     private final Registry registry;
+    private boolean adoptsState;
 
     public Upgrade(LocalCluster cluster) {
         this(cluster, HttpRegistry.createClient(cluster.getDeployment()));
@@ -66,6 +67,12 @@ public final class Upgrade {
         this.cluster = cluster;
         this.deployment = cluster.getDeployment();
         this.registry = registry;
+    }
+
+    /** Sets whether the clusters that this object creates {@linkplain ClusterConfig#adoptsState adopt the state}. */
+    public Upgrade setAdoptsState(boolean isAdopting) {
+        adoptsState = isAdopting;
+        return this;
     }
 
     /** Returns the generation that takes orders, as its operators report it. */
@@ -101,7 +108,10 @@ public final class Upgrade {
                             + activeRulesVersion + "; go back one release at a time");
         }
         deployment.loadManifest().getSiteLayout().checkMajority("operators", hosts);
-        return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, provisioner);
+        if (adoptsState && activeRulesVersion <= RulesVersion.V4) {
+            throw new UserInputException("the state of rulesVersion=" + activeRulesVersion + " cannot be adopted, because its release may not know that handoff");
+        }
+        return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, adoptsState, provisioner);
     }
 
     /** Returns the registry's pending generation, or else its confirmed one. */
@@ -187,7 +197,8 @@ public final class Upgrade {
                 Approvals.getNextAnnouncementId(readHistory()),
                 DeploymentIdentities.describeCluster(standby),
                 standby.rulesVersion(),
-                handoffEpoch);
+                handoffEpoch,
+                standby.adoptsState());
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
             approveWithLocalKeys(standby, announcement.id());

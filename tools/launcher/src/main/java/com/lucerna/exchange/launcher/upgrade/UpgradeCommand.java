@@ -44,6 +44,7 @@ public final class UpgradeCommand implements Subcommand {
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment).setArchiveStartTimeout(Duration.ofSeconds(timeoutS));
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
+                .setAdoptsState(build.adoptsState())
                 .upgradeOperators(
                         build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
         boolean isEarlierRelease = build.isEarlierRelease();
@@ -84,7 +85,7 @@ public final class UpgradeCommand implements Subcommand {
             @Mixin PublicKeysOption publicKeys)
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment);
-        var upgrade = new Upgrade(cluster);
+        var upgrade = new Upgrade(cluster).setAdoptsState(build.adoptsState());
         if (hosts == null && publicKeys.isPresent()) {
             throw new UserInputException("--public-keys needs --hosts");
         }
@@ -123,10 +124,15 @@ public final class UpgradeCommand implements Subcommand {
                             paramLabel = "HEX",
                             description = "As the new operators report it. Do not take it from the administrator.")
                     String fingerprint,
+            @Option(names = "--adopt-state", description = "Consents to a cluster that adopts the state without a replay.") boolean adoptsState,
             @Parameters(paramLabel = "BUNDLE", description = "The bundle of any new operator.") Path bundleFile) {
         var upgrade = new Upgrade(attachCluster(deployment));
         ClusterConfig standby = new BundleInstaller(deployment.getDirectory(), Bundle.readBundle(bundleFile))
                 .installSuccessor(fingerprint, upgrade.readAnnouncedGeneration());
+        if (standby.adoptsState() != adoptsState) {
+            throw new UserInputException("generation=" + standby.generation() + " has adopts_state=" + standby.adoptsState()
+                    + ", so approve it " + (adoptsState ? "without" : "with") + " --adopt-state or not at all");
+        }
         System.out.println("approved announcement_id=" + upgrade.approveStandby(standby) + " generation="
                 + standby.generation() + " rules_version=" + standby.rulesVersion() + " hosts="
                 + standby.operators().stream()

@@ -34,6 +34,12 @@ public final class UpgradeRun {
         this.progress = progress;
     }
 
+    /** See {@link Upgrade#setAdoptsState}. */
+    public UpgradeRun setAdoptsState(boolean adoptsState) {
+        upgrade.setAdoptsState(adoptsState);
+        return this;
+    }
+
     /** Upgrades to the build of {@code launcher}, and returns the new generation. On a failure both clusters keep running. */
     public int upgradeOperators(int operatorCount, JavaLauncher launcher, int rulesVersion) {
         FirstArchive.startIfRequired(cluster, upgrade.findActiveGeneration());

@@ -167,6 +167,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
                 announcement.handoffEpoch(),
                 announcement.cluster().generation(),
                 announcement.rulesVersion(),
-                HandoffPlan.digestMembership(publicKeys));
+                HandoffPlan.digestMembership(publicKeys),
+                announcement.adoptsState());
     }
 }
