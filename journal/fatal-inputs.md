@@ -12,3 +12,5 @@ A corrected build diverges from the log of such a release, so no ordinary handof
 The flag is in the approvals, the announcement and the logged plan, each of which keeps its earlier bytes without it. An archive stores only some snapshots,
 which the first test on real processes showed by lacking the adopted one, so that one is now always due. An archive skips a difference only up to an adopted
 state: skipping to any certified one would hide a wrong build behind gaps.
+
+On a busy machine, `reference.toml` at a fiftieth of its size paused for 2.3 s. The benchmark reported that pause under P8 and P9, and no other violation.

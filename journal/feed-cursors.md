@@ -89,4 +89,6 @@ Marked gaps came only with a released server, or after an operator's restart or 
 | `FeedAgentTest`, `RelayTest`, `StreamHistoryTest`, `SubscriptionTest`, `ScriptedShard`, `TestClient` | As strict |
 | The SDK | Some sources need edits besides recompiling, which the changelog now gives |
 
-In the upgrade at 10,000 trades/s, on an overloaded host, `upgrade run` timed out after 180 s while it waited for the restarted archive. Trading and feeds went on.
+In the upgrade at 10,000 trades/s, on an overloaded host, `upgrade run` timed out after 180 s while it waited for a restarted server. Trading and feeds went on.
+That server was first taken for the archive, which its log shows to have been back in 5 s. It was the first gateway: its restart took 7 s, so it was excluded from the witnesses, and the
+three gateways of b9a7f895 could not confirm its readmission. That build lacked the [fix](witness-set.md#independent-test). With it, the same upgrade completes although that gateway's start is paused for 8 s.

@@ -6,7 +6,13 @@ package com.lucerna.exchange.checkpoint;
  * @param id positive and never reused; 0 is the initial cluster, which the registry knows from its configuration
  * @param adoptsState whether the cluster loads the last checkpoint of its predecessor, and reproduces none of its results
  */
-public record Announcement(String exchangeId, long id, ClusterDescription cluster, int rulesVersion, long handoffEpoch, boolean adoptsState)
+public record Announcement(
+        String exchangeId,
+        long id,
+        ClusterDescription cluster,
+        int rulesVersion,
+        long handoffEpoch,
+        boolean adoptsState)
         implements Signable {
     private static final String TAG = "lucerna.announcement.v1";
     private static final String ADOPTION_TAG = "lucerna.adoption.v1";
@@ -28,7 +34,9 @@ public record Announcement(String exchangeId, long id, ClusterDescription cluste
 
     @Override
     public void writeTo(CanonicalWriter writer) {
-        cluster.writeTo(writer.writeString(adoptsState ? ADOPTION_TAG : TAG).writeString(exchangeId).writeLong(id));
+        cluster.writeTo(writer.writeString(adoptsState ? ADOPTION_TAG : TAG)
+                .writeString(exchangeId)
+                .writeLong(id));
         writer.writeInt(rulesVersion).writeLong(handoffEpoch);
     }
 }

@@ -1,12 +1,12 @@
 package com.lucerna.exchange.config;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.lucerna.exchange.config.ConfigChecks.checkFormatVersion;
 import static com.lucerna.exchange.config.ConfigChecks.checkHost;
 import static com.lucerna.exchange.config.ConfigChecks.checkPort;
 import static com.lucerna.exchange.config.ConfigChecks.checkPublicKey;
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -26,8 +26,20 @@ public record ClusterConfig(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean adoptsState,
         List<OperatorConfig> operators) {
     public ClusterConfig(
-            int formatVersion, int generation, int sourceGeneration, int rulesVersion, int electionTimeoutMs, List<OperatorConfig> operators) {
-        this(formatVersion, generation, sourceGeneration, rulesVersion, electionTimeoutMs, /* adoptsState= */ false, operators);
+            int formatVersion,
+            int generation,
+            int sourceGeneration,
+            int rulesVersion,
+            int electionTimeoutMs,
+            List<OperatorConfig> operators) {
+        this(
+                formatVersion,
+                generation,
+                sourceGeneration,
+                rulesVersion,
+                electionTimeoutMs,
+                /* adoptsState= */ false,
+                operators);
     }
 
     public ClusterConfig {

@@ -85,7 +85,8 @@ public final class TomlFiles {
             return tree;
         }
         for (RecordComponent component : type.getRecordComponents()) {
-            if (component.getType() == boolean.class && component.getAccessor().isAnnotationPresent(JsonInclude.class)) {
+            if (component.getType() == boolean.class
+                    && component.getAccessor().isAnnotationPresent(JsonInclude.class)) {
                 String key = PropertyNamingStrategies.SNAKE_CASE.nameForField(null, null, component.getName());
                 completed.putIfAbsent(key, completed.booleanNode(false));
             }

@@ -1,12 +1,12 @@
 package com.lucerna.exchange.settlement;
 
-import com.lucerna.exchange.checkpoint.Announcement;
-import com.lucerna.exchange.checkpoint.Approval;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.FixedBytes;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import tools.jackson.core.StreamReadFeature;

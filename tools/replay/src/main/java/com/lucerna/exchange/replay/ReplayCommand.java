@@ -1,10 +1,9 @@
 package com.lucerna.exchange.replay;
 
-import com.lucerna.exchange.replication.state.ClusterState;
-import com.lucerna.exchange.replication.state.LogEntry;
-import java.io.Writer;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -79,14 +78,17 @@ public final class ReplayCommand extends OfflineCommand {
             reportDamage(history, out);
             var replayer = new Replayer(
                     history,
-                    ended -> registry == null ? history.findCertifiedCheckpoint(ended) : findRegistered(registry, ended),
+                    ended ->
+                            registry == null ? history.findCertifiedCheckpoint(ended) : findRegistered(registry, ended),
                     out);
             Replayer.Report report = replayer.replayHistory(lastPosition, (entry, outputs, offset, length) -> {
                 if (trace != null && entry.getPosition() > untracedPosition) {
                     trace.writeStep(entry, outputs, offset, length);
                 }
             });
-            adoptedEpoch = report.mismatch() == null ? 0 : findAdoptedEpoch(history, report.state().copy());
+            adoptedEpoch = report.mismatch() == null
+                    ? 0
+                    : findAdoptedEpoch(history, report.state().copy());
             if (adoptedEpoch == 0 || (epoch != null && adoptedEpoch <= epoch)) {
                 return report;
             }
@@ -100,13 +102,19 @@ public final class ReplayCommand extends OfflineCommand {
     private long findAdoptedEpoch(ReplaySource history, ClusterState state) {
         int generation = state.getGeneration();
         ReplaySource.Entries entries = history.openEntries();
-        for (LogEntry entry; state.getGeneration() == generation && (entry = entries.readNextEntry()) != null && entry.getPosition() <= lastPosition; ) {
+        for (LogEntry entry;
+                state.getGeneration() == generation
+                        && (entry = entries.readNextEntry()) != null
+                        && entry.getPosition() <= lastPosition; ) {
             state.applyEntry(entry);
         }
         if (state.getAdoptingGeneration() <= generation) {
             return 0;
         }
         long sealedEpoch = state.getPlan().handoffEpoch() - 1;
-        return history.listStartEpochs().values().stream().filter(epoch -> epoch >= sealedEpoch).findFirst().orElse(sealedEpoch);
+        return history.listStartEpochs().values().stream()
+                .filter(epoch -> epoch >= sealedEpoch)
+                .findFirst()
+                .orElse(sealedEpoch);
     }
 }

@@ -214,7 +214,9 @@ public final class ClusterState {
 
     /** Returns the generation that adopts this state or has adopted an earlier one in the last handoff, or 0. */
     public int getAdoptingGeneration() {
-        return plan.adoptsState() && (phase == HandoffPhase.SEALED || phase == HandoffPhase.COMMITTED) ? plan.generation() : 0;
+        return plan.adoptsState() && (phase == HandoffPhase.SEALED || phase == HandoffPhase.COMMITTED)
+                ? plan.generation()
+                : 0;
     }
 
     public ArchiveProgress getArchiveProgress() {

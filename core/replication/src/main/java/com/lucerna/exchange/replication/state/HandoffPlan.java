@@ -17,13 +17,19 @@ import org.agrona.MutableDirectBuffer;
  * @param adoptsState whether the new cluster loads the snapshot at SEAL, and reproduces none of the results before it
  */
 public record HandoffPlan(
-        long announcementId, long handoffEpoch, int generation, int rulesVersion, String membershipDigest, boolean adoptsState) {
+        long announcementId,
+        long handoffEpoch,
+        int generation,
+        int rulesVersion,
+        String membershipDigest,
+        boolean adoptsState) {
     public static final int ENCODED_BYTES = 24 + OutputChain.HASH_BYTES;
 
     /** The plan of a state in {@link HandoffPhase#NONE}. */
     public static final HandoffPlan NONE = new HandoffPlan(0, 0, 0, 0, "00".repeat(OutputChain.HASH_BYTES));
 
-    public HandoffPlan(long announcementId, long handoffEpoch, int generation, int rulesVersion, String membershipDigest) {
+    public HandoffPlan(
+            long announcementId, long handoffEpoch, int generation, int rulesVersion, String membershipDigest) {
         this(announcementId, handoffEpoch, generation, rulesVersion, membershipDigest, /* adoptsState= */ false);
     }
 

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.archive.history;
 
-import com.lucerna.exchange.archive.replay.OutputMismatchException;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
 import com.lucerna.exchange.archive.index.Row;
@@ -9,6 +8,7 @@ import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.archive.replay.ArchiveReplay;
+import com.lucerna.exchange.archive.replay.OutputMismatchException;
 import com.lucerna.exchange.archive.replay.StartState;
 import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.protocol.Limits;
@@ -195,7 +195,8 @@ public final class HistoryIndexer implements Agent {
     /** Lets the next run start after the cluster whose results this release does not reproduce, if its state was adopted. */
     private void skipToAdoptedState(ClusterState failed) {
         stateLister.get().stream()
-                .filter(state -> state.position() >= failed.getPosition() && state.adoptingGeneration() > failed.getGeneration())
+                .filter(state ->
+                        state.position() >= failed.getPosition() && state.adoptingGeneration() > failed.getGeneration())
                 .findFirst()
                 .ifPresent(state -> {
                     LOGGER.warn("the history has a gap up to the adopted state at position={}", state.position());

@@ -33,7 +33,10 @@ public record StartState(long epoch, long position, int adoptingGeneration, Supp
         for (ArchivedSnapshot snapshot : catalog.listSnapshots()) {
             if (RulesVersion.isSupported(snapshot.getCheckpoint().rulesVersion())) {
                 states.add(new StartState(
-                        snapshot.getCheckpoint().epoch(), snapshot.getPosition(), snapshot.adoptingGeneration(), () -> catalog.loadState(snapshot)));
+                        snapshot.getCheckpoint().epoch(),
+                        snapshot.getPosition(),
+                        snapshot.adoptingGeneration(),
+                        () -> catalog.loadState(snapshot)));
             }
         }
         return states;

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.archive.snapshot;
 
-import com.lucerna.exchange.replication.state.ClusterState;
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
@@ -16,6 +15,7 @@ import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import com.lucerna.exchange.replication.snapshot.StateDecoder;
 import com.lucerna.exchange.replication.state.ClusterChunk;
+import com.lucerna.exchange.replication.state.ClusterState;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -107,7 +107,9 @@ public final class SnapshotCopier implements Agent {
                 && previousFailureCount < ClusterDescription.MAX_MEMBER_COUNT
                 && ranges.getLast().isContinuationOf(previous.inputPosition())
                 && catalog.listSnapshots().stream()
-                        .noneMatch(snapshot -> isAdopted ? snapshot.getPosition() >= previous.inputPosition() : ranges.getLast().isContinuationOf(snapshot.getPosition()));
+                        .noneMatch(snapshot -> isAdopted
+                                ? snapshot.getPosition() >= previous.inputPosition()
+                                : ranges.getLast().isContinuationOf(snapshot.getPosition()));
     }
 
     private boolean isSnapshotDue(Checkpoint latest) {

@@ -266,7 +266,9 @@ public final class HandoffCoordinator implements EpochEnder {
         sealTerm = raft.getTerm();
         sealIndex = appender.getLastAppendedIndex();
         sealTimeNs = clock.nanoTime();
-        reportTimeoutMs = appender.getProjectedState().getPlan().adoptsState() ? ADOPTION_TIMEOUT_MS : Math.min(settings.handoffTimeoutMs() + lagMs, OperatorSettings.MAX_HANDOFF_TIMEOUT_MS);
+        reportTimeoutMs = appender.getProjectedState().getPlan().adoptsState()
+                ? ADOPTION_TIMEOUT_MS
+                : Math.min(settings.handoffTimeoutMs() + lagMs, OperatorSettings.MAX_HANDOFF_TIMEOUT_MS);
         return true;
     }
 

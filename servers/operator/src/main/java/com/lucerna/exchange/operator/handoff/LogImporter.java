@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator.handoff;
 
-import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ControlEntries;
@@ -9,6 +8,7 @@ import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.sequencer.OrderPort;
+import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
@@ -361,7 +361,9 @@ public final class LogImporter implements OperatorLink.Handler {
         if (sourceTimeMs == 0 || !replica.isLoaded()) {
             return -1;
         }
-        return adopter != null ? 0 : Math.max(0, sourceTimeMs - hasher.getEngineStatus().getTimeMs());
+        return adopter != null
+                ? 0
+                : Math.max(0, sourceTimeMs - hasher.getEngineStatus().getTimeMs());
     }
 
     /** For the status: ignores shards that were reached a moment ago, as on a busy machine. */

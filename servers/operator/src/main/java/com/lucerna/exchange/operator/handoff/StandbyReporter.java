@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator.handoff;
 
-import org.jspecify.annotations.Nullable;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
@@ -16,6 +15,7 @@ import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.replication.state.HandoffPlan;
 import com.lucerna.exchange.replication.state.OutputChain;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what a green operator tells blue, and when. */
 public final class StandbyReporter {
@@ -66,7 +66,8 @@ public final class StandbyReporter {
 
     /** Returns whether this operator's engine has computed, since its last restore, a digest that blue certified, or needs none. */
     public boolean hasReproducedDigest() {
-        return replica.isLoaded() && (adopter != null || snapshots.getStatus().reproducedEpoch() > replica.getBaseEpoch());
+        return replica.isLoaded()
+                && (adopter != null || snapshots.getStatus().reproducedEpoch() > replica.getBaseEpoch());
     }
 
     /**
@@ -145,7 +146,9 @@ public final class StandbyReporter {
         if (!replica.isLoaded()) {
             return 0;
         }
-        return adopter == null ? replica.getSubmittedState().getEpoch() : snapshots.getStatus().registeredEpoch() + 1;
+        return adopter == null
+                ? replica.getSubmittedState().getEpoch()
+                : snapshots.getStatus().registeredEpoch() + 1;
     }
 
     private boolean isReady() {

@@ -8,6 +8,7 @@ import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.HandoffPlan;
+
 /**
  * The part of a cluster that adopts its predecessor's state. It loads one checkpoint at its start, which shows that it can, and
  * then only the one at SEAL. It imports no entry but the outcome.
@@ -20,7 +21,11 @@ public final class StateAdopter {
     private final RegistryFeed registry;
 
     public StateAdopter(
-            OperatorSpec spec, Replica replica, StateRestorer restorer, SnapshotService snapshots, RegistryFeed registry) {
+            OperatorSpec spec,
+            Replica replica,
+            StateRestorer restorer,
+            SnapshotService snapshots,
+            RegistryFeed registry) {
         this.spec = spec;
         this.replica = replica;
         this.restorer = restorer;
@@ -32,7 +37,9 @@ public final class StateAdopter {
     HandoffPlan getAnnouncedPlan() {
         ClusterState state = replica.getSubmittedState();
         HandoffPlan announced = registry.getPendingAnnouncement();
-        if (announced != null && !state.isAborted(announced.announcementId()) && state.getGeneration() < spec.getGeneration()) {
+        if (announced != null
+                && !state.isAborted(announced.announcementId())
+                && state.getGeneration() < spec.getGeneration()) {
             return announced;
         }
         return state.getPhase().isPending() ? state.getPlan() : HandoffPlan.NONE;

@@ -112,8 +112,7 @@ public final class Replica {
                 term, index, basePosition, submittedState.getTimeMs(), isAlignedWithLog ? index : logBaseIndex);
         controlEntries.startAt(index, submittedState);
         hasher.startHashing(restored.cluster(), isAlignedWithLog);
-        submitLoad(
-                new StateMachine(submittedState.copy(), restored.engine()), baseOutputHash);
+        submitLoad(new StateMachine(submittedState.copy(), restored.engine()), baseOutputHash);
         isLoaded = true;
     }
 

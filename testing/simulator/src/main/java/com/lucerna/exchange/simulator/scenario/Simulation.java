@@ -182,7 +182,14 @@ public final class Simulation {
                         RulesVersion.CURRENT,
                         operatorCount);
         return addCluster(
-                new ClusterConfig(config.formatVersion(), config.generation(), config.sourceGeneration(), config.rulesVersion(), config.electionTimeoutMs(), adoptsState, config.operators()),
+                new ClusterConfig(
+                        config.formatVersion(),
+                        config.generation(),
+                        config.sourceGeneration(),
+                        config.rulesVersion(),
+                        config.electionTimeoutMs(),
+                        adoptsState,
+                        config.operators()),
                 activeCluster);
     }
 

@@ -1,12 +1,13 @@
 package com.lucerna.exchange.simulator.scenario;
 
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Handoffs that adopt the state, under load and with a fault after SEAL. */
 class AdoptionTest {
@@ -29,24 +30,30 @@ class AdoptionTest {
             upgrade.runToStep(Upgrade.Step.BLUE_SEALED);
             Runnable repair = switch (fault) {
                 case NONE -> () -> {};
-                case GREEN_LEADER_KILLED -> requireNonNull(upgrade.green.findLeader()).kill();
+                case GREEN_LEADER_KILLED ->
+                    requireNonNull(upgrade.green.findLeader()).kill();
                 case GREEN_POWER_LOSS -> {
-                    List<Runnable> restarts = upgrade.green.getOperators().stream().map(OperatorServer::cutPower).toList();
+                    List<Runnable> restarts = upgrade.green.getOperators().stream()
+                            .map(OperatorServer::cutPower)
+                            .toList();
                     yield () -> restarts.forEach(Runnable::run);
                 }
-                case BLUE_LEADER_KILLED -> requireNonNull(upgrade.blue.findLeader()).kill();
+                case BLUE_LEADER_KILLED ->
+                    requireNonNull(upgrade.blue.findLeader()).kill();
                 case CANCELLED -> {
                     upgrade.cancel();
                     yield () -> {};
                 }
             };
-            assertThat(upgrade.green.listReports()).allMatch(report -> report.execution().requestCount() == 0);
+            assertThat(upgrade.green.listReports())
+                    .allMatch(report -> report.execution().requestCount() == 0);
             simulation.runForMs(3_000);
             repair.run();
             if (fault == Fault.BLUE_LEADER_KILLED || fault == Fault.CANCELLED) {
                 assertThat(upgrade.waitForOutcome()).isFalse();
                 upgrade.waitUntilReady();
-                assertThat(upgrade.green.listReports()).allMatch(report -> report.execution().requestCount() == 0);
+                assertThat(upgrade.green.listReports())
+                        .allMatch(report -> report.execution().requestCount() == 0);
                 upgrade.announceAgain();
             }
             assertThat(upgrade.waitForOutcome()).isTrue();

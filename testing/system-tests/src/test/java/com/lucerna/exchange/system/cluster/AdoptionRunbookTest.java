@@ -1,5 +1,7 @@
 package com.lucerna.exchange.system.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.faults.DivergentOperator;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -12,8 +14,6 @@ import com.lucerna.exchange.system.settlement.CommandRun;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
-import tools.jackson.databind.node.MissingNode;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Replaces a cluster whose operators all report wrong fees. The archive runs the correct build throughout. */
 final class AdoptionRunbookTest extends RunbookFixture {
@@ -27,20 +27,34 @@ final class AdoptionRunbookTest extends RunbookFixture {
             buyer.placeOrder(createOrder(Side.BUY));
             seller.placeOrder(createOrder(Side.SELL));
             long restingId = buyer.placeOrder(createOrder(Side.BUY)).orderId();
-            Waits.waitUntil("the archive reports the wrong result", TestExchange.TIMEOUT, () -> readStatus(archive).path("alarms").toString().contains("differs"));
+            Waits.waitUntil(
+                    "the archive reports the wrong result",
+                    TestExchange.TIMEOUT,
+                    () -> readStatus(archive).path("alarms").toString().contains("differs"));
 
             // The test's class path is no distribution, and the default is this build.
-            String output = runbooks.runBlock("A release that miscomputes", 0, block -> block.replace("--distribution \"$RELEASE\"", ""));
+            String output = runbooks.runBlock(
+                    "A release that miscomputes", 0, block -> block.replace("--distribution \"$RELEASE\"", ""));
 
             assertThat(output).contains("Generation 2 is active");
             assertThat(buyer.cancelOrder(restingId).code()).isEqualTo(ResultCode.OK);
         }
         long epoch = registry.getStatus().latestEpoch() + 1;
         waitForCheckpoint(epoch + 1);
-        long position = registry.findCheckpoint(epoch).orElseThrow().checkpoint().inputPosition();
-        Waits.waitUntil("the archive indexes the new cluster's entries", TestExchange.TIMEOUT, () -> readStatus(archive).path("indexedPosition").asLong() > position);
-        assertThat(CommandRun.runCommand(exchange.getDeployment().directory(), "replay", "archive-0", "--from-epoch", 0).expectSuccess())
-                .containsSubsequence("warning: the output hash", "status=adopted", "status=loaded", "epoch=" + epoch + " ", "status=reproduced");
+        long position =
+                registry.findCheckpoint(epoch).orElseThrow().checkpoint().inputPosition();
+        Waits.waitUntil(
+                "the archive indexes the new cluster's entries",
+                TestExchange.TIMEOUT,
+                () -> readStatus(archive).path("indexedPosition").asLong() > position);
+        assertThat(CommandRun.runCommand(exchange.getDeployment().directory(), "replay", "archive-0", "--from-epoch", 0)
+                        .expectSuccess())
+                .containsSubsequence(
+                        "warning: the output hash",
+                        "status=adopted",
+                        "status=loaded",
+                        "epoch=" + epoch + " ",
+                        "status=reproduced");
     }
 
     private JsonNode readStatus(Node node) {

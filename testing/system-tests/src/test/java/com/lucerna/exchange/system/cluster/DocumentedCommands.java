@@ -1,6 +1,5 @@
 package com.lucerna.exchange.system.cluster;
 
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.launcher.JavaLauncher;
@@ -12,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -49,7 +49,8 @@ final class DocumentedCommands {
         return runBlock(heading, blockIndex, UnaryOperator.identity());
     }
 
-    String runBlock(String heading, int blockIndex, UnaryOperator<String> edit) throws IOException, InterruptedException {
+    String runBlock(String heading, int blockIndex, UnaryOperator<String> edit)
+            throws IOException, InterruptedException {
         String section = page.split("\n## " + heading + "\n", -1)[1].split("\n## ", -1)[0];
         String block =
                 SHELL_BLOCK.matcher(section).results().toList().get(blockIndex).group(1);

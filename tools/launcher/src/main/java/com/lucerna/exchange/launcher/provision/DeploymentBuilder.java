@@ -98,8 +98,8 @@ public final class DeploymentBuilder {
                         deployment,
                         Stream.concat(Stream.of(plan.registryHost()), hosts.stream())
                                 .toList()));
-        ClusterConfig cluster =
-                builder.planCluster(plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs(), /* adoptsState= */ false);
+        ClusterConfig cluster = builder.planCluster(
+                plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs(), /* adoptsState= */ false);
         List<DeploymentManifest.Archive> archives = mapWithIndex(archiveHosts, builder::planArchive);
 
         SettingsCheck.checkAllTables(deployment);
@@ -251,7 +251,12 @@ public final class DeploymentBuilder {
     }
 
     private ClusterConfig planCluster(
-            List<String> hosts, int generation, int sourceGeneration, int rulesVersion, int electionTimeoutMs, boolean adoptsState) {
+            List<String> hosts,
+            int generation,
+            int sourceGeneration,
+            int rulesVersion,
+            int electionTimeoutMs,
+            boolean adoptsState) {
         List<OperatorConfig> operators = mapWithIndex(hosts, (id, host) -> {
             Node node = Node.ofOperator(generation, id);
             return planNode(

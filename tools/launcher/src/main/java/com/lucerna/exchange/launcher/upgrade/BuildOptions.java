@@ -30,7 +30,8 @@ final class BuildOptions {
 
     @Option(
             names = "--adopt-state",
-            description = "Replaces a release that miscomputes: loads its last checkpoint without a replay. Trading pauses for that.")
+            description =
+                    "Replaces a release that miscomputes: loads its last checkpoint without a replay. Trading pauses for that.")
     private boolean adoptsState;
 
     boolean adoptsState() {

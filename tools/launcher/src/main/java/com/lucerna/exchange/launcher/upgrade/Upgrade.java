@@ -109,9 +109,11 @@ public final class Upgrade {
         }
         deployment.loadManifest().getSiteLayout().checkMajority("operators", hosts);
         if (adoptsState && activeRulesVersion <= RulesVersion.V4) {
-            throw new UserInputException("the state of rulesVersion=" + activeRulesVersion + " cannot be adopted, because its release may not know that handoff");
+            throw new UserInputException("the state of rulesVersion=" + activeRulesVersion
+                    + " cannot be adopted, because its release may not know that handoff");
         }
-        return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, adoptsState, provisioner);
+        return DeploymentBuilder.addGeneration(
+                deployment, hosts, activeGeneration, rulesVersion, adoptsState, provisioner);
     }
 
     /** Returns the registry's pending generation, or else its confirmed one. */

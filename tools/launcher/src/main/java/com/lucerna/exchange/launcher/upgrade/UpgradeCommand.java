@@ -124,14 +124,18 @@ public final class UpgradeCommand implements Subcommand {
                             paramLabel = "HEX",
                             description = "As the new operators report it. Do not take it from the administrator.")
                     String fingerprint,
-            @Option(names = "--adopt-state", description = "Consents to a cluster that adopts the state without a replay.") boolean adoptsState,
+            @Option(
+                            names = "--adopt-state",
+                            description = "Consents to a cluster that adopts the state without a replay.")
+                    boolean adoptsState,
             @Parameters(paramLabel = "BUNDLE", description = "The bundle of any new operator.") Path bundleFile) {
         var upgrade = new Upgrade(attachCluster(deployment));
         ClusterConfig standby = new BundleInstaller(deployment.getDirectory(), Bundle.readBundle(bundleFile))
                 .installSuccessor(fingerprint, upgrade.readAnnouncedGeneration());
         if (standby.adoptsState() != adoptsState) {
-            throw new UserInputException("generation=" + standby.generation() + " has adopts_state=" + standby.adoptsState()
-                    + ", so approve it " + (adoptsState ? "without" : "with") + " --adopt-state or not at all");
+            throw new UserInputException(
+                    "generation=" + standby.generation() + " has adopts_state=" + standby.adoptsState()
+                            + ", so approve it " + (adoptsState ? "without" : "with") + " --adopt-state or not at all");
         }
         System.out.println("approved announcement_id=" + upgrade.approveStandby(standby) + " generation="
                 + standby.generation() + " rules_version=" + standby.rulesVersion() + " hosts="

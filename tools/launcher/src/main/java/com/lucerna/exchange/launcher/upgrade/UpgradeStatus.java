@@ -72,7 +72,9 @@ public record UpgradeStatus(
                 .or(() -> greenLeader)
                 .map(OperatorReport::handoff)
                 .filter(announced -> announced.generation() == standby.generation());
-        long lagMs = greenLeader.map(report -> standby.adoptsState() ? report.handoff().importLagMs() : getLagMs(report, blueLeader)).orElse(-1L);
+        long lagMs = greenLeader
+                .map(report -> standby.adoptsState() ? report.handoff().importLagMs() : getLagMs(report, blueLeader))
+                .orElse(-1L);
         long replayRate = getRate(greenLeader);
         long liveRate = getRate(blueLeader);
         String divergence = green.stream()
