@@ -1,6 +1,6 @@
 // A trader goes from no account to a claimed withdrawal with a non-extractable key and only a gateway's HTTP API.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import ccxt from "ccxt";
@@ -168,4 +168,23 @@ test("CCXT withdraws from an issued account once for each withdrawOrderId", asyn
   const summarize = (rows) => rows.map(({ type, amount, status }) => [type, amount, status]);
   assert.deepEqual(summarize(await client.fetchWithdrawals("USDT")), [["withdrawal", 20, "pending"]]);
   assert.deepEqual(summarize(await client.fetchDeposits("USDT")), [["deposit", 50, "ok"]]);
+});
+
+test("a balance proof verifies with every operator stopped, and an altered one fails", async () => {
+  await waitUntil("a checkpoint has the last withdrawal", async () => {
+    return (await callSigned("GET /lucerna/v1/balanceProof")).equity === 470_000_000;
+  });
+  const { servers } = JSON.parse(await deployment.run("cluster", "status", "--json").catch((error) => error.stdout));
+  for (const [name, { pid }] of Object.entries(servers)) {
+    if (name.startsWith("operator") && pid) process.kill(pid, "SIGKILL");
+  }
+  const proof = JSON.parse(await deployment.run("proof", "--balance", "--public-key", ownerKey));
+  assert.equal(proof.equity, 470_000_000);
+  const file = join(deployment.directory, "proof.json");
+  const verifyProof = (saved) => {
+    writeFileSync(file, JSON.stringify(saved));
+    return deployment.run("proof", "--balance", "--account", accountId, "--file", file);
+  };
+  await verifyProof(proof);
+  await assert.rejects(verifyProof({ ...proof, equity: proof.equity + 1 }), /does not verify/);
 });

@@ -41,6 +41,14 @@ public interface FrozenState extends AutoCloseable {
      */
     StateAudit getAudit();
 
+    /**
+     * Returns the int32 id and int64 equity of every account, little endian, by ascending id, with 256 accounts in each array but the
+     * last. It is empty before rules version 5, and valid once {@link #encodeNextChunk} has returned 0.
+     */
+    default List<byte[]> getEquityPages() {
+        return List.of();
+    }
+
     /** Ends copy-on-write; it may come before the last chunk. Idempotent. */
     @Override
     void close();

@@ -321,4 +321,10 @@ public record Rules(int version) {
     public boolean countsDeficitOfBlockedSettlement() {
         return version >= RulesVersion.V4;
     }
+
+    // Checkpoints
+
+    public boolean commitsToEquity() {
+        return version >= RulesVersion.V5;
+    }
 }

@@ -10,7 +10,8 @@ import java.security.MessageDigest;
  */
 public enum MerkleDomain {
     STATE(1),
-    WITHDRAWALS(2);
+    WITHDRAWALS(2),
+    BALANCES(3);
 
     private static final byte LEAF = 0;
     private static final byte INNER_NODE = 1;

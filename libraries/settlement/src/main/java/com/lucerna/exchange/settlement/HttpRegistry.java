@@ -1,6 +1,7 @@
 package com.lucerna.exchange.settlement;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.BalanceProof;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
@@ -141,6 +142,21 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     @Override
     public Optional<WithdrawalProof> findWithdrawalProof(int accountId) {
         return findResource("proofs/" + accountId, WithdrawalProof.class);
+    }
+
+    @Override
+    public BalancePart.Progress postBalances(BalancePart part) {
+        return client.postResource("balancepages", part, BalancePart.Progress.class);
+    }
+
+    @Override
+    public Optional<BalanceProof> findBalanceProof(int accountId) {
+        return findResource("balances/" + accountId, BalanceProof.class);
+    }
+
+    /** Returns a part of the leader's balances, unless they are of an epoch up to {@code afterEpoch}. The client needs a replica's certificate. */
+    public Optional<BalancePart> findBalancePart(long afterEpoch, int firstPageIndex) {
+        return findResource("balancepages/" + firstPageIndex + "?after=" + afterEpoch, BalancePart.class);
     }
 
     @Override

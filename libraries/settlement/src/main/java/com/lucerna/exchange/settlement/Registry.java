@@ -1,6 +1,7 @@
 package com.lucerna.exchange.settlement;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.BalanceProof;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
@@ -70,6 +71,12 @@ public interface Registry {
 
     /** Returns the account's proof under the latest checkpoint, or nothing if that covers no withdrawal of it. */
     Optional<WithdrawalProof> findWithdrawalProof(int accountId);
+
+    /** Adds to the balances of a registered checkpoint. Over HTTP it needs an operator's certificate. */
+    BalancePart.Progress postBalances(BalancePart part);
+
+    /** Returns the account's proof under the latest checkpoint whose balances the registry holds, or nothing if those lack it. */
+    Optional<BalanceProof> findBalanceProof(int accountId);
 
     /** Pays the proven total, less what was already paid, to the account's own wallet. Anyone may submit a proof. */
     ClaimReceipt claimWithdrawal(WithdrawalProof proof);

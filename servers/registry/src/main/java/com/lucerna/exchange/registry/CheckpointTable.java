@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * holds a transaction.
  */
 final class CheckpointTable {
+    private static final int BALANCE_RULES_VERSION = 5;
+
     private final JournaledTables tables;
     private final Ledger ledger;
     private WithdrawalTree cachedTree = new WithdrawalTree(List.of());
@@ -89,7 +91,10 @@ final class CheckpointTable {
             pendingUpload = null;
         }
         WithdrawalTree tree = LeafUpload.decodeTree(upload.getAttachment());
-        checkVaultCoverage(checkpoint, tree.getLeaves().asList());
+        long equityLimit = checkVaultCoverage(checkpoint, tree.getLeaves().asList());
+        if (checkpoint.rulesVersion() >= BALANCE_RULES_VERSION) {
+            tables.putRow("equity_limits", checkpoint.epoch(), equityLimit);
+        }
         if (checkpoint.epoch() > getLatestEpoch()) {
             tables.setAttachment(upload.getAttachment());
             cachedTree = tree;
@@ -109,6 +114,14 @@ final class CheckpointTable {
                 .flatMap(latest -> loadTree(latest.withdrawalRoot()).createProof(latest.epoch(), accountId));
     }
 
+    Optional<BalanceStore.Commitment> findCommitment(long epoch) {
+        return tables.findRow(
+                row -> new BalanceStore.Commitment(
+                        mapCertificate(row).checkpoint().stateDigest(), row.getLong(2)),
+                "SELECT certificate, amount FROM checkpoints JOIN equity_limits USING (epoch) WHERE epoch = ?",
+                epoch);
+    }
+
     void checkProof(WithdrawalProof proof) {
         Checkpoint checkpoint = findCheckpoint(proof.epoch())
                 .orElseThrow(() -> new RegistryRefusalException(
@@ -123,9 +136,9 @@ final class CheckpointTable {
 
     /**
      * Operators sign only a state whose balances and withdrawals add up to its deposited total. If that total entered
-     * the vault, then the vault covers everything that the state owes.
+     * the vault, then the vault covers everything that the state owes. Returns the part that is not withdrawn.
      */
-    private void checkVaultCoverage(Checkpoint checkpoint, List<WithdrawalLeaf> leaves) {
+    private long checkVaultCoverage(Checkpoint checkpoint, List<WithdrawalLeaf> leaves) {
         long receivedTotal = ledger.getDepositedTotal(checkpoint.depositCursor());
         if (checkpoint.depositCursor() > ledger.getLastDepositNumber() || checkpoint.depositedTotal() > receivedTotal) {
             throw new RegistryRefusalException(
@@ -143,6 +156,7 @@ final class CheckpointTable {
             }
             remainingTotal -= leaf.withdrawnTotal();
         }
+        return remainingTotal;
     }
 
     /** A late checkpoint may be older than any operator's history, so it must pay nothing beyond the latest one. */

@@ -100,7 +100,15 @@ final class ConfirmingRoutes implements Routes {
             }
             case "POST approvals", "POST announcements" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
-            case "GET journalpages/{id}" -> checkRole(source, PeerIdentity.Role.OPERATOR);
+            case "GET balancepages/{id}" -> {
+                checkRole(source, PeerIdentity.Role.REGISTRY);
+                int firstPageIndex = RegistryRoutes.parseInt(
+                        "firstPageIndex", uri.getPath().substring(uri.getPath().lastIndexOf('/') + 1));
+                return registry.getBalances()
+                        .findPart(RegistryRoutes.parsePage(uri).after(), firstPageIndex)
+                        .orElseThrow(() -> RegistryRoutes.createNotFound("the leader has no later balances"));
+            }
+            case "GET journalpages/{id}", "POST balancepages" -> checkRole(source, PeerIdentity.Role.OPERATOR);
             case "POST keychanges" -> {
                 checkRole(source, PeerIdentity.Role.OPERATOR);
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, false);

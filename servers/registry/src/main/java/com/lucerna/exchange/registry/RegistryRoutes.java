@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.settlement.BalancePart;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -52,6 +53,10 @@ final class RegistryRoutes implements Routes {
                 registry.findWithdrawalProof(parseInt("accountId", path.group(2)))
                         .orElseThrow(() ->
                                 createNotFound("no checkpoint covers a withdrawal of accountId=" + path.group(2)));
+            case "GET balances/{id}" ->
+                registry.findBalanceProof(parseInt("accountId", path.group(2)))
+                        .orElseThrow(() -> createNotFound("no checkpoint has a balance of accountId=" + path.group(2)));
+            case "POST balancepages" -> registry.postBalances(parseJson(body, BalancePart.class));
             case "GET checkpoints/{id}" ->
                 registry.findCheckpoint(parseLong("epoch", path.group(2)))
                         .orElseThrow(() -> createNotFound("epoch=" + path.group(2) + " has no registered checkpoint"));
@@ -144,7 +149,7 @@ final class RegistryRoutes implements Routes {
         }
     }
 
-    private static int parseInt(String name, String text) {
+    static int parseInt(String name, String text) {
         long value = parseLong(name, text);
         RequestChecks.checkRange(name, value, 0, Integer.MAX_VALUE);
         return (int) value;

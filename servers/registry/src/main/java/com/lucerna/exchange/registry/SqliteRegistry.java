@@ -1,6 +1,7 @@
 package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.BalanceProof;
 import com.lucerna.exchange.checkpoint.CanonicalReader;
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
@@ -14,6 +15,7 @@ import com.lucerna.exchange.registry.journal.JournalEntry;
 import com.lucerna.exchange.registry.journal.JournalHead;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.settlement.BalancePart;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.ClusterHistory;
@@ -56,6 +58,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     private final KeyTable keys;
     private final Receipts receipts;
     private final DepositReceipts depositReceipts;
+    private final BalanceStore balances;
     private final Journal journal;
     private volatile boolean hasCaughtUp;
 
@@ -74,6 +77,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         checkpoints = new CheckpointTable(tables, ledger);
         accountIdLimit = new AccountIdLimit(tables, clusters, checkpoints);
         keys = new KeyTable(tables);
+        balances = new BalanceStore(epoch -> computeReadOnly(() -> checkpoints.findCommitment(epoch)));
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
         depositReceipts = new DepositReceipts(tables, ledger, genesis.walletMasterSecret());
     }
@@ -308,6 +312,20 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     @Override
     public Optional<WithdrawalProof> findWithdrawalProof(int accountId) {
         return computeReadOnly(() -> checkpoints.findWithdrawalProof(accountId));
+    }
+
+    @Override
+    public BalancePart.Progress postBalances(BalancePart part) {
+        return balances.addPart(part);
+    }
+
+    @Override
+    public Optional<BalanceProof> findBalanceProof(int accountId) {
+        return balances.findProof(accountId);
+    }
+
+    BalanceStore getBalances() {
+        return balances;
     }
 
     @Override

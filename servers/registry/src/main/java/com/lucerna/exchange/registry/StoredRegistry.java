@@ -8,13 +8,18 @@ import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.VersionOneDatabase;
 import com.lucerna.exchange.registry.replication.RaftJournal;
 import com.lucerna.exchange.registry.replication.Replication;
+import com.lucerna.exchange.settlement.BalancePart;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.SystemNanoClock;
@@ -23,6 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /** One replica: a {@link SqliteRegistry} on a replicated file, with the rules for when an empty file may start a journal. */
 public final class StoredRegistry implements AutoCloseable {
+    private static final long BALANCE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** What a leader has learned from the operators. A new term starts without it, because its journal may be older. */
     private record Leadership(long term, JournalConfirmation confirmation, ReceiptQuorum quorum, Routes routes) {
         Optional<String> findAlarm() {
@@ -59,6 +66,7 @@ public final class StoredRegistry implements AutoCloseable {
         replication = replicationFactory.apply(local);
         versionOneDatabase = new VersionOneDatabase(databaseFile, genesis.exchangeId());
         registry = new SqliteRegistry(replication.getJournal(), genesis);
+        registry.getBalances().openFile(databaseFile.resolveSibling("balances"));
     }
 
     public static StoredRegistry openReplica(Deployment deployment, int replicaId, RegistryGenesis genesis) {
@@ -110,6 +118,28 @@ public final class StoredRegistry implements AutoCloseable {
         long term = replication.getLeaderTerm();
         if (term != Replication.NO_TERM) {
             startLeadership(term);
+        }
+    }
+
+    /** Keeps a follower's balances as new as the leader's, so that it serves proofs if it takes over. It needs a daemon thread of its own. */
+    public void copyBalancesUntilInterrupt(HttpRegistry leader) {
+        BalanceStore balances = registry.getBalances();
+        for (int pageIndex = 0; !Thread.currentThread().isInterrupted(); ) {
+            try {
+                Optional<BalancePart> part = isLeader() || !hasJoined
+                        ? Optional.empty()
+                        : leader.findBalancePart(balances.getEpoch(), pageIndex);
+                pageIndex = part.isEmpty()
+                        ? 0
+                        : balances.addPart(part.get()).nextPageIndex()
+                                % part.get().pageCount();
+            } catch (RegistryException _) {
+                // The leader is unavailable, or this replica lacks the checkpoint so far.
+                pageIndex = 0;
+            }
+            if (pageIndex == 0) {
+                LockSupport.parkNanos(BALANCE_POLL_INTERVAL_NS);
+            }
         }
     }
 

@@ -27,6 +27,11 @@ CREATE TABLE checkpoints (
     epoch INTEGER PRIMARY KEY,
     certificate BLOB NOT NULL
 ) STRICT;
+-- What the vault holds for the accounts' equities: the checkpoint's deposits less its withdrawals.
+CREATE TABLE equity_limits (
+    epoch INTEGER PRIMARY KEY,
+    amount INTEGER NOT NULL
+) STRICT;
 CREATE TABLE clusters (
     ordinal INTEGER PRIMARY KEY,
     announcement_id INTEGER NOT NULL UNIQUE,

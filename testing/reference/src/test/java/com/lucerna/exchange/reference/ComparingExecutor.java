@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.engine.StateRecord;
 import com.lucerna.exchange.engine.factory.EngineInspector;
 import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
@@ -15,11 +18,15 @@ import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Output;
 import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.Queries;
 import com.lucerna.exchange.reference.driver.TestGenesis;
 import com.lucerna.exchange.reference.model.ReferenceEngine;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -28,6 +35,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class ComparingExecutor implements BatchExecutor {
     private static final int CONTEXT_RECORDS = 6;
+    private static final int MAX_COMPARED_EQUITY_COUNT = 300;
     private static final int SWEEP_INTERVAL_BATCHES = 3;
 
     private final BatchExecutor reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
@@ -67,10 +75,44 @@ final class ComparingExecutor implements BatchExecutor {
         }
         if (position % restoreIntervalBatches == 0) {
             compareFrozenState();
+            compareEquities();
             expectedChunks = twin.restoreFromSnapshot();
             frozenState = production.getEngine().freeze();
         }
         return expected;
+    }
+
+    /** A checkpoint must commit to the equities that the reference engine reports, and the vault must cover their sum. */
+    private void compareEquities() {
+        List<byte[]> pages;
+        StateAudit audit;
+        try (FrozenState view = production.getEngine().freeze()) {
+            var chunk = new ExpandableArrayBuffer();
+            while (view.encodeNextChunk(chunk, 0) > 0) {}
+            pages = view.getEquityPages();
+            audit = view.getAudit();
+        }
+        long equityTotal = 0;
+        int accountCount = 0;
+        for (byte[] page : pages) {
+            for (var entries = ByteBuffer.wrap(page).order(ByteOrder.LITTLE_ENDIAN);
+                    entries.hasRemaining();
+                    accountCount++) {
+                int accountId = entries.getInt();
+                long equity = entries.getLong();
+                equityTotal += equity;
+                if (accountCount < MAX_COMPARED_EQUITY_COUNT) {
+                    assertThat(equity)
+                            .as("equity of accountId=%d", accountId)
+                            .isEqualTo(reference
+                                    .answerQuery(accountId, Queries.ACCOUNT)
+                                    .decodeAs(AccountReplyDecoder.class)
+                                    .equity());
+                }
+            }
+        }
+        assertThat(pages.isEmpty()).isEqualTo(production.getEngine().getRulesVersion() < RulesVersion.V5);
+        assertThat(equityTotal).isLessThanOrEqualTo(audit.depositedTotal() - audit.withdrawnTotal());
     }
 
     /** Encodes the view only after later batches have run, so that the comparison also tests copy-on-write. */

@@ -32,7 +32,7 @@ import com.lucerna.exchange.protocol.Limits;
 public final class InvariantChecker {
     private final ExchangeState state;
     private final AccountState accounts;
-    private final StateAuditor auditor = new StateAuditor();
+    private final StateAuditor auditor = new StateAuditor(/* equities= */ null);
     private final int[] positionIndexes = AccountState.createPositionList();
     private long positionRecordCount;
     private long nonzeroPositionCount;

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.Limits;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the invariants of a state from its records, which arrive in encoding order. It sums in arbitrary precision and
@@ -20,6 +21,7 @@ final class StateAuditor {
     private static final int MARKET_ID_LIMIT = EngineLimits.MAX_MARKET_ID + 1;
 
     private final List<StateAudit.WithdrawalTotal> withdrawalTotals = new ArrayList<>();
+    private final @Nullable EquityPages equities;
     private final long[] units = new long[MARKET_ID_LIMIT];
     private final long[] fundingIndexes = new long[MARKET_ID_LIMIT];
     private final long[] openInterestLots = new long[MARKET_ID_LIMIT];
@@ -52,7 +54,15 @@ final class StateAuditor {
         }
     }
 
+    /** {@code equities} gets each record too. */
+    StateAuditor(@Nullable EquityPages equities) {
+        this.equities = equities;
+    }
+
     void addRecord(Section section, long record) {
+        if (equities != null) {
+            equities.addRecord(section, record);
+        }
         switch (section) {
             case EXCHANGE -> {
                 depositCursor = GlobalRecord.DEPOSIT_CURSOR.get(record);

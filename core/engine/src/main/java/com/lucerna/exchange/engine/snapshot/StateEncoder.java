@@ -62,10 +62,12 @@ public final class StateEncoder implements FrozenState {
     private final int oldestEntryIndex;
     private final int entryCount;
     private final int formatVersion;
+    private final boolean commitsToEquity;
 
     // Created by the walking thread.
     private @Nullable ChunkBuffer buffer;
     private @Nullable StateAuditor auditor;
+    private @Nullable EquityPages equities;
 
     private int sectionIndex;
     private int chunkIndex;
@@ -100,6 +102,7 @@ public final class StateEncoder implements FrozenState {
         oldestEntryIndex = state.idempotency.getOldestIndex();
         entryCount = state.idempotency.table.getRecordCount();
         closedLists = state.knownOrders.describeClosedLists();
+        commitsToEquity = state.getRules().commitsToEquity();
         formatVersion = ChunkBuffer.getFormatVersion(state.getRulesVersion());
     }
 
@@ -120,7 +123,8 @@ public final class StateEncoder implements FrozenState {
         }
         if (buffer == null || auditor == null) {
             buffer = new ChunkBuffer();
-            auditor = new StateAuditor();
+            equities = commitsToEquity ? new EquityPages() : null;
+            auditor = new StateAuditor(equities);
         }
         while (!isComplete()) {
             Section section = SECTIONS.get(sectionIndex);
@@ -136,6 +140,11 @@ public final class StateEncoder implements FrozenState {
     @Override
     public synchronized List<StateAudit.WithdrawalTotal> drainWithdrawalTotals() {
         return auditor == null ? List.of() : auditor.drainWithdrawalTotals();
+    }
+
+    @Override
+    public synchronized List<byte[]> getEquityPages() {
+        return equities == null ? List.of() : equities.getPages();
     }
 
     @Override

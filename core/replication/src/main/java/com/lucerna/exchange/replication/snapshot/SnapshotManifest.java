@@ -1,5 +1,6 @@
 package com.lucerna.exchange.replication.snapshot;
 
+import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.CanonicalReader;
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.Checkpoint;
@@ -8,21 +9,41 @@ import com.lucerna.exchange.checkpoint.MerkleDomain;
 import com.lucerna.exchange.checkpoint.MerkleTree;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The table of contents of a snapshot. The Merkle root of {@code chunks} is always the checkpoint's state digest. */
-public record SnapshotManifest(SnapshotHeader header, List<ChunkDescriptor> chunks) {
+/**
+ * The table of contents of a snapshot. The checkpoint's state digest always follows from {@code chunks} and {@code balanceRoot}.
+ *
+ * @param balanceRoot the root of the {@link BalanceTree}, or null before rules version 5
+ */
+public record SnapshotManifest(
+        SnapshotHeader header,
+        List<ChunkDescriptor> chunks,
+        @Nullable Digest balanceRoot) {
     private static final String TAG = "lucerna.snapshot.v1";
+    private static final String BALANCE_TAG = "lucerna.snapshot.v2";
 
     public SnapshotManifest {
         chunks = List.copyOf(chunks);
         if (chunks.isEmpty()
-                || !computeStateDigest(chunks).equals(header.checkpoint().stateDigest())) {
+                || !computeStateDigest(chunks, balanceRoot)
+                        .equals(header.checkpoint().stateDigest())) {
             throw new IllegalArgumentException(
                     "the chunks of epoch=" + header.getEpoch() + " do not have its state digest");
         }
     }
 
-    static Digest computeStateDigest(List<ChunkDescriptor> chunks) {
+    public SnapshotManifest(SnapshotHeader header, List<ChunkDescriptor> chunks) {
+        this(header, chunks, null);
+    }
+
+    static Digest computeStateDigest(List<ChunkDescriptor> chunks, @Nullable Digest balanceRoot) {
+        return balanceRoot == null
+                ? computeChunksRoot(chunks)
+                : BalanceTree.computeStateDigest(computeChunksRoot(chunks), balanceRoot);
+    }
+
+    public static Digest computeChunksRoot(List<ChunkDescriptor> chunks) {
         return new MerkleTree(
                         MerkleDomain.STATE,
                         chunks.stream().map(ChunkDescriptor::hash).toList())
@@ -30,19 +51,22 @@ public record SnapshotManifest(SnapshotHeader header, List<ChunkDescriptor> chun
     }
 
     public static SnapshotManifest readFrom(CanonicalReader reader) {
-        reader.readTag(TAG);
+        boolean hasBalances = reader.readTag(TAG, BALANCE_TAG).equals(BALANCE_TAG);
         SnapshotHeader header = SnapshotHeader.readFrom(reader);
         List<ChunkDescriptor> chunks = new ArrayList<>();
         for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
             chunks.add(ChunkDescriptor.describeNext(chunks, reader.readInt(), reader.readDigest()));
         }
-        return new SnapshotManifest(header, chunks);
+        return new SnapshotManifest(header, chunks, hasBalances ? reader.readDigest() : null);
     }
 
     public void writeTo(CanonicalWriter writer) {
-        header.writeTo(writer.writeString(TAG));
+        header.writeTo(writer.writeString(balanceRoot == null ? TAG : BALANCE_TAG));
         writer.writeList(
                 chunks, (chunk, output) -> output.writeInt(chunk.length()).writeFixed(chunk.hash()));
+        if (balanceRoot != null) {
+            writer.writeFixed(balanceRoot);
+        }
     }
 
     public Checkpoint getCheckpoint() {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.replication.snapshot;
 
+import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.LeafPages;
@@ -29,7 +30,11 @@ public final class StateEncoder {
     private int leafCount;
 
     /** A fully walked state. It may be signed only if it has no {@code violations}. */
-    public record EncodedState(SnapshotManifest manifest, LeafPages leafPages, List<String> violations) {}
+    public record EncodedState(
+            SnapshotManifest manifest,
+            LeafPages leafPages,
+            @Nullable BalanceTree balances,
+            List<String> violations) {}
 
     public StateEncoder(FrozenEpoch epoch) {
         this(epoch, _ -> {});
@@ -96,6 +101,9 @@ public final class StateEncoder {
             violations.add(
                     "withdrawnTotal=" + audit.withdrawnTotal() + " exceeds depositedTotal=" + audit.depositedTotal());
         }
+        List<byte[]> equityPages = epoch.engine().getEquityPages();
+        BalanceTree balances = equityPages.isEmpty() ? null : new BalanceTree(equityPages);
+        Digest balanceRoot = balances == null ? null : balances.getRoot();
         ClusterState state = epoch.cluster().copyState();
         var checkpoint = new Checkpoint(
                 exchangeId,
@@ -104,13 +112,14 @@ public final class StateEncoder {
                 state.getPosition(),
                 state.getRulesVersion(),
                 new Digest(epoch.cluster().getOutputHash()),
-                SnapshotManifest.computeStateDigest(chunks),
+                SnapshotManifest.computeStateDigest(chunks, balanceRoot),
                 leafPages.computeRoot(),
                 audit.depositCursor(),
                 audit.depositedTotal());
         return new EncodedState(
-                new SnapshotManifest(new SnapshotHeader(checkpoint, epoch.address()), chunks),
+                new SnapshotManifest(new SnapshotHeader(checkpoint, epoch.address()), chunks, balanceRoot),
                 leafPages,
+                balances,
                 List.copyOf(violations));
     }
 

@@ -117,7 +117,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         volumeHealth = new VolumeHealth(store.getVolume());
         auditor = new CheckpointAuditor(lineage.cluster().generation(), clock, metrics);
         publisher = new RegistryPublisher(registry, clock, store, certifier, auditor);
-        saver = new SnapshotSaver(clock, settings, metrics, store, certifier);
+        saver = new SnapshotSaver(clock, settings, metrics, store, certifier, publisher::addBalances);
         server = new SnapshotServer(clock, settings, metrics, store, saver);
         restorer = new SnapshotRestorer(clock, settings, callbacks.restorerFactory(), store, peers, publisher);
         ioErrorCount = metrics.createCounter("snapshot_io_errors", "I/O errors on the snapshot volume");

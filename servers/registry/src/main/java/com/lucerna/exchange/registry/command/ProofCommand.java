@@ -1,32 +1,85 @@
 package com.lucerna.exchange.registry.command;
 
+import com.lucerna.exchange.checkpoint.BalanceProof;
+import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
 
-/** Fetches a withdrawal proof and verifies it locally. */
+/** Fetches a proof and verifies it locally. */
 @Command(
         name = "proof",
         description =
-                "Verify an account's withdrawal proof and its checkpoint's signatures locally, and print the proof as JSON.")
+                "Verify an account's withdrawals or equity against a checkpoint's signatures locally, and print the proof as JSON.")
 public final class ProofCommand extends AccountCommand {
+    @Option(names = "--balance", description = "Prove the account's equity instead of its withdrawals.")
+    private boolean isOfBalance;
+
+    @Option(names = "--file", paramLabel = "FILE", description = "Verify this saved proof instead of the latest one.")
+    private @Nullable Path file;
+
     @Override
     void callRegistry(Registry registry) {
         int accountId = getAccountId(registry);
-        WithdrawalProof proof = fetchProof(registry, accountId);
-        ClusterHistory clusters = registry.getClusters();
-        boolean isValid = proof.leaf().accountId() == accountId
-                && registry.findCheckpoint(proof.epoch())
-                        .filter(certificate -> clusters.verifyCertificate(certificate)
-                                && proof.verifyAgainst(certificate.checkpoint()))
-                        .isPresent();
-        if (!isValid) {
-            throw new UserInputException("the proof of account=" + accountId
-                    + " does not verify against a majority-signed checkpoint of epoch=" + proof.epoch());
+        if (isOfBalance) {
+            BalanceProof proof = file != null
+                    ? readProof(file, BalanceProof.class)
+                    : registry.findBalanceProof(accountId)
+                            .orElseThrow(
+                                    () -> new UserInputException(
+                                            "the registry has no balance of account=" + accountId
+                                                    + "; it needs a checkpoint of rules version 5 that follows the account's creation"));
+            checkProof(
+                    registry,
+                    accountId,
+                    proof.epoch(),
+                    checkpoint -> proof.accountId() == accountId && proof.verifyAgainst(checkpoint));
+            printLine(RegistryJson.MAPPER.writeValueAsString(proof));
+            printError("verified: epoch=" + proof.epoch() + " account=" + accountId + " equity="
+                    + formatAmount(proof.equity()));
+        } else {
+            WithdrawalProof proof = file != null
+                    ? readProof(file, WithdrawalProof.class)
+                    : registry.findWithdrawalProof(accountId)
+                            .orElseThrow(() ->
+                                    new UserInputException("no registered checkpoint covers a withdrawal of account="
+                                            + accountId + "; --balance proves its equity"));
+            checkProof(
+                    registry,
+                    accountId,
+                    proof.epoch(),
+                    checkpoint -> proof.leaf().accountId() == accountId && proof.verifyAgainst(checkpoint));
+            printLine(RegistryJson.MAPPER.writeValueAsString(proof));
         }
-        printLine(RegistryJson.MAPPER.writeValueAsString(proof));
+    }
+
+    private static <T> T readProof(Path proofFile, Class<T> type) {
+        try {
+            return Optional.ofNullable(RegistryJson.MAPPER.readValue(proofFile, type))
+                    .orElseThrow(() -> new UserInputException("--file=" + proofFile + " holds null"));
+        } catch (JacksonException e) {
+            throw new UserInputException(
+                    "--file=" + proofFile + " is not a " + type.getSimpleName() + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static void checkProof(Registry registry, int accountId, long epoch, Predicate<Checkpoint> isProven) {
+        ClusterHistory clusters = registry.getClusters();
+        if (registry.findCheckpoint(epoch)
+                .filter(certificate ->
+                        clusters.verifyCertificate(certificate) && isProven.test(certificate.checkpoint()))
+                .isEmpty()) {
+            throw new UserInputException("the proof of account=" + accountId
+                    + " does not verify against a majority-signed checkpoint of epoch=" + epoch);
+        }
     }
 }

@@ -185,6 +185,13 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                         stored::isReady,
                         () -> formatStatus(stored))) {
             LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
+            if (RegistryReplicas.listReplicas(deployment).size() > 1) {
+                HttpRegistry leader = HttpRegistry.createClient(deployment, RegistryReplicas.getNodeName(replicaId));
+                Thread.ofPlatform()
+                        .name("balance-copy")
+                        .daemon()
+                        .start(() -> stored.copyBalancesUntilInterrupt(leader));
+            }
             catchUpPeriodically(stored);
         }
     }

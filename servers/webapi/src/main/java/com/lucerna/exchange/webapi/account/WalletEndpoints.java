@@ -6,6 +6,7 @@ import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.OwnerDepositRequest;
 import com.lucerna.exchange.settlement.OwnerFundingRequest;
 import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.Wallet;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -44,6 +45,17 @@ public final class WalletEndpoints {
         return registry.findWithdrawalProof(accountId)
                 .map(proof -> proof.leaf().withdrawnTotal())
                 .orElse(0L);
+    }
+
+    /** This one is a signed call, which names the account. Amounts in the proof are integers, as the registry gives them. */
+    public CompletableFuture<JsonNode> getBalanceProof(WebAccount account, Parameters parameters) {
+        parameters.checkNames(Set.of());
+        return account.session
+                .readAccount()
+                .thenCompose(state -> calls.startRead(registry ->
+                        RegistryJson.MAPPER.valueToTree(registry.findBalanceProof(state.accountId())
+                                .orElseThrow(() -> new ApiException(
+                                        ApiException.REFUSED, "No checkpoint has this account's balance yet.")))));
     }
 
     private static JsonNode describeRegistry(Registry registry) {

@@ -173,6 +173,7 @@ public final class WebApi {
                                 .thenApply(key -> Json.createObject()
                                         .put("apiKey", caller.issueWebKey(call, key))
                                         .put("accountId", key.accountId()))));
+        addSigned("GET /lucerna/v1/balanceProof", new WalletEndpoints(registry)::getBalanceProof);
         addSigned("GET /lucerna/v1/keys", KeyEndpoints::listKeys);
         addCommand("POST /lucerna/v1/keys", KeyEndpoints::createKey);
         addCommand("DELETE /lucerna/v1/keys", KeyEndpoints::revokeKey);

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.snapshot.registry;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.operator.snapshot.certification.Certifier;
@@ -40,6 +41,12 @@ public final class RegistryPublisher {
     private final Set<Long> postedAbortIds = new TreeSet<>();
     private @Nullable CompletableFuture<RegistryRound> pendingRound;
     private @Nullable Checkpoint latestRegistered;
+
+    /** The round in flight may use the former, which then belongs to its thread. */
+    private @Nullable BalanceUpload roundBalances;
+
+    private @Nullable BalanceUpload newBalances;
+
     private List<AbortCertificate> aborts = List.of();
     private long attemptedEpoch;
     private long nextRoundNs;
@@ -70,6 +77,11 @@ public final class RegistryPublisher {
         return checkpoint.equals(latestRegistered);
     }
 
+    /** Keeps the balances of a saved snapshot until the registry has them, or until those of the next arrive. */
+    public void addBalances(SnapshotManifest manifest, BalanceTree balances) {
+        newBalances = new BalanceUpload(manifest, balances);
+    }
+
     /** Brings the next round forward if there is a certificate that no round has tried. */
     public void updateQueue() {
         if (clock.nanoTime() >= nextAbortRepostNs) {
@@ -96,6 +108,11 @@ public final class RegistryPublisher {
         RegistryRound round = pendingRound.join();
         pendingRound = null;
         nextRoundNs = clock.nanoTime() + (round.getRefusals().isEmpty() ? POLL_INTERVAL_NS : REFUSAL_INTERVAL_NS);
+        if (roundBalances != null && roundBalances.pollAdvance()) {
+            nextRoundNs = clock.nanoTime();
+        } else if (roundBalances != null && roundBalances.isComplete()) {
+            roundBalances = null;
+        }
         postedAbortIds.addAll(round.getPostedAbortIds());
         round.getDamagedLeavesEpochs()
                 .forEach(epoch -> store.reportDamage(
@@ -122,8 +139,18 @@ public final class RegistryPublisher {
                 .map(SnapshotManifest::getEpoch)
                 .filter(epoch -> !store.hasCertificate(epoch))
                 .toList();
+        if (newBalances != null) {
+            roundBalances = newBalances;
+            newBalances = null;
+        }
         var round = new RegistryRound(
-                access.registry(), roundFiles, aborts, queue, uncertifiedEpochs, auditor.findFirstUnregisteredEpoch());
+                access.registry(),
+                roundFiles,
+                aborts,
+                queue,
+                uncertifiedEpochs,
+                auditor.findFirstUnregisteredEpoch(),
+                roundBalances);
         return CompletableFuture.runAsync(round, access.executor()).thenApply(_ -> round);
     }
 

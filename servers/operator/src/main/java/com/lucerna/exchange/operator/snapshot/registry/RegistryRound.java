@@ -28,6 +28,7 @@ final class RegistryRound implements Runnable {
     private final List<CheckpointCertificate> queuedCertificates;
     private final List<Long> uncertifiedEpochs;
     private final OptionalLong firstListedEpoch;
+    private final @Nullable BalanceUpload balances;
 
     private final List<CheckpointCertificate> registeredCertificates = new ArrayList<>();
     private final List<CheckpointCertificate> listedCertificates = new ArrayList<>();
@@ -42,7 +43,9 @@ final class RegistryRound implements Runnable {
             List<AbortCertificate> aborts,
             List<CheckpointCertificate> queuedCertificates,
             List<Long> uncertifiedEpochs,
-            OptionalLong firstListedEpoch) {
+            OptionalLong firstListedEpoch,
+            @Nullable BalanceUpload balances) {
+        this.balances = balances;
         this.registry = registry;
         this.files = files;
         this.aborts = aborts;
@@ -61,6 +64,10 @@ final class RegistryRound implements Runnable {
             registry.findLatestCheckpoint().ifPresent(registeredCertificates::add);
             firstListedEpoch.ifPresent(epoch -> listedCertificates.addAll(
                     registry.getCheckpoints(epoch - 1, CheckpointAuditor.MAX_HISTORY_LENGTH)));
+            if (balances != null && !registeredCertificates.isEmpty()) {
+                balances.sendPart(
+                        registry, registeredCertificates.getLast().checkpoint().epoch());
+            }
         } catch (RuntimeException e) {
             // Every operator makes the same calls, so no answer of the registry may stop the process.
             failure = e.toString();

@@ -201,10 +201,9 @@ public final class SnapshotRestorer {
             deadlineNs = clock.nanoTime() + SELECTION_INTERVAL_NS;
             if (length > 0) {
                 // The constructor checks the received chunk hashes against the certified digest.
-                receivedManifest = new SnapshotManifest(
-                        requestedHeader,
-                        SnapshotManifest.readFrom(SnapshotFrame.createReader(buffer, offset, length))
-                                .chunks());
+                SnapshotManifest received =
+                        SnapshotManifest.readFrom(SnapshotFrame.createReader(buffer, offset, length));
+                receivedManifest = new SnapshotManifest(requestedHeader, received.chunks(), received.balanceRoot());
             }
         } else if (partialSnapshotLoader != null) {
             partialSnapshotLoader.receiveChunk(peer, frame, buffer, offset, length);

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.snapshot.save;
 
+import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.certification.Certifier;
@@ -21,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -55,6 +57,7 @@ public final class SnapshotSaver {
     private final SnapshotStore store;
     private final BlockIo io;
     private final Certifier certifier;
+    private final BiConsumer<SnapshotManifest, BalanceTree> balanceConsumer;
     private final Gauge savingGauge;
     private final ExpandableArrayBuffer chunkBuffer = new ExpandableArrayBuffer();
     private @Nullable FrozenEpoch delayedEpoch;
@@ -78,7 +81,13 @@ public final class SnapshotSaver {
             long expectedBytes) {}
 
     public SnapshotSaver(
-            NanoClock clock, SnapshotSettings settings, Metrics metrics, SnapshotStore store, Certifier certifier) {
+            NanoClock clock,
+            SnapshotSettings settings,
+            Metrics metrics,
+            SnapshotStore store,
+            Certifier certifier,
+            BiConsumer<SnapshotManifest, BalanceTree> balanceConsumer) {
+        this.balanceConsumer = balanceConsumer;
         this.clock = clock;
         this.settings = settings;
         this.store = store;
@@ -248,6 +257,9 @@ public final class SnapshotSaver {
         }
         store.commitSnapshot(SnapshotStore.SCRATCH_NAME, manifest);
         certifier.addComputedCheckpoint(manifest.getCheckpoint());
+        if (state.balances() != null) {
+            balanceConsumer.accept(manifest, state.balances());
+        }
         lastDurationMs = TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - current.startNs());
         LOGGER.info(
                 "snapshot saved: epoch={} bytes={} durationMs={}",

@@ -1,0 +1,218 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RegistryFixture.DEPOSITED_TOTAL;
+import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
+import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.checkpoint.BalanceProof;
+import com.lucerna.exchange.checkpoint.BalanceTree;
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.settlement.BalancePart;
+import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BalanceStoreTest {
+    private static final Digest CHUNKS_ROOT = Digest.computeSha256(new byte[2]);
+    private static final long WITHDRAWN_TOTAL = 100;
+
+    @TempDir
+    Path directory;
+
+    private StoredRegistry stored;
+    private SqliteRegistry registry;
+
+    @BeforeEach
+    void startRegistry() {
+        stored = RegistryFixture.openRegistry(directory, GENESIS);
+        registry = stored.getRegistry();
+        RegistryFixture.fundVault(registry);
+    }
+
+    @AfterEach
+    void stopRegistry() {
+        stored.close();
+    }
+
+    @Test
+    void refusesEquitiesThatTheVaultDoesNotCoverOrThatWereNotSigned() {
+        long limit = DEPOSITED_TOTAL - WITHDRAWN_TOTAL;
+        BalanceTree covered = registerTree(1, limit + 5, -5);
+        assertRefused(RefusalCode.INVALID_PROOF, () -> postPages(1, createTree(limit, 0), 0, 2));
+        assertRefused(RefusalCode.UNKNOWN_CHECKPOINT, () -> postPages(2, covered, 0, 2));
+        postPages(1, covered, 0, 2);
+
+        assertRefused(RefusalCode.INCONSISTENT_CHECKPOINT, () -> postPages(2, registerTree(2, limit, 1), 0, 2));
+        assertRefused(
+                RefusalCode.INCONSISTENT_CHECKPOINT,
+                () -> postPages(3, registerTree(3, Long.MAX_VALUE, Long.MAX_VALUE), 0, 2));
+        assertThat(registry.findBalanceProof(2).orElseThrow().equity()).isEqualTo(-5);
+    }
+
+    @Test
+    void assemblesThePartsOfSeveralOperatorsAndKeepsThemAcrossARestart() throws IOException {
+        BalanceTree tree = registerTree(1, 10, 20, 30);
+        assertThat(postPages(1, tree, 0, 2)).isEqualTo(new BalancePart.Progress(2, true));
+        assertThat(postPages(1, tree, 0, 2)).isEqualTo(new BalancePart.Progress(2, false));
+        assertThat(registry.findBalanceProof(0)).isEmpty();
+        assertThat(postPages(1, tree, 2, 2)).isEqualTo(new BalancePart.Progress(3, true));
+
+        restartRegistry();
+        assertThat(IntStream.rangeClosed(-1, 5)
+                        .mapToObj(registry::findBalanceProof)
+                        .flatMap(Optional::stream)
+                        .map(BalanceProof::equity))
+                .containsExactly(10L, 20L, 30L);
+
+        Path file = directory.resolve("local/balances");
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(file, bytes);
+        restartRegistry();
+        assertThat(registry.findBalanceProof(0)).isEmpty();
+        postPages(1, tree, 0, 3);
+        assertThat(registry.findBalanceProof(0)).isPresent();
+    }
+
+    @Test
+    void noAlteredProofVerifies() {
+        postPages(1, registerTree(1, 10, 20, 30), 0, 3);
+        Checkpoint checkpoint = registry.findCheckpoint(1).orElseThrow().checkpoint();
+        BalanceProof proof = registry.findBalanceProof(2).orElseThrow();
+        String json = RegistryJson.MAPPER.writeValueAsString(proof);
+        assertThat(RegistryJson.MAPPER.readValue(json, BalanceProof.class).verifyAgainst(checkpoint))
+                .isTrue();
+
+        for (int index = 0; index < json.length(); index++) {
+            if (Character.isDigit(json.charAt(index))) {
+                String altered =
+                        json.substring(0, index) + (json.charAt(index) == '1' ? '2' : '1') + json.substring(index + 1);
+                assertThat(RegistryJson.MAPPER
+                                .readValue(altered, BalanceProof.class)
+                                .verifyAgainst(checkpoint))
+                        .as(altered)
+                        .isFalse();
+            }
+        }
+    }
+
+    @Test
+    void aFollowerCopiesTheBalancesAndServesProofsAfterTheLeadersLoss() throws IOException, InterruptedException {
+        int accountCount = Boolean.getBoolean("lucerna.fullSize") ? 10_240_000 : 512_000;
+        var tree = new BalanceTree(IntStream.range(0, accountCount / 256)
+                .mapToObj(pageIndex -> {
+                    ByteBuffer page = ByteBuffer.allocate(256 * 12).order(ByteOrder.LITTLE_ENDIAN);
+                    IntStream.range(0, 256)
+                            .forEach(index -> page.putInt(pageIndex * 256 + index)
+                                    .putLong(index % 2 == 0 ? pageIndex : -pageIndex));
+                    return page.array();
+                })
+                .toList());
+        try (var cluster = new ReplicaCluster(Files.createDirectory(directory.resolve("cluster")))) {
+            cluster.issueCertificate(
+                    "operator-1-0", new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0), List.of("127.0.0.1"));
+            cluster.startReplicas(0, 1, 2);
+            registry = cluster.waitForLeader(0);
+            RegistryFixture.fundVault(registry);
+            registerTree(1, tree);
+            assertRefused(
+                    RefusalCode.UNAUTHORIZED,
+                    () -> cluster.client.postBalances(BalancePart.selectPages(1, CHUNKS_ROOT, tree, 0, 1)));
+            try (HttpRegistry operator = HttpRegistry.createClient(cluster.deployment, "operator-1-0")) {
+                for (int pageIndex = 0; pageIndex < tree.getPages().size(); ) {
+                    pageIndex = operator.postBalances(BalancePart.selectPages(
+                                    1, CHUNKS_ROOT, tree, pageIndex, BalancePart.MAX_PAGE_COUNT))
+                            .nextPageIndex();
+                }
+            }
+            for (int id = 0; id <= 2; id++) {
+                StoredRegistry follower = cluster.getStored(id);
+                Thread copier =
+                        Thread.ofPlatform().daemon().start(() -> follower.copyBalancesUntilInterrupt(cluster.client));
+                cluster.waitUntil(
+                        "the follower has the balances",
+                        () -> follower.getRegistry().getBalances().getEpoch() == 1);
+                copier.interrupt();
+                copier.join();
+            }
+            int leaderId = IntStream.rangeClosed(0, 2)
+                    .filter(id -> cluster.getStored(id).isLeader())
+                    .findFirst()
+                    .orElse(0);
+            cluster.stopReplicas(leaderId);
+            cluster.waitUntil(
+                    "a survivor leads",
+                    () -> IntStream.rangeClosed(0, 2)
+                            .anyMatch(id ->
+                                    id != leaderId && cluster.getStored(id).isLeader()));
+
+            BalanceProof proof =
+                    cluster.client.findBalanceProof(accountCount - 2).orElseThrow();
+            assertThat(proof.equity()).isEqualTo(accountCount / 256 - 1);
+            assertThat(proof.verifyAgainst(
+                            cluster.client.findCheckpoint(1).orElseThrow().checkpoint()))
+                    .isTrue();
+        }
+    }
+
+    private void restartRegistry() {
+        stored.close();
+        startRegistry();
+    }
+
+    private BalancePart.Progress postPages(long epoch, BalanceTree tree, int firstPageIndex, int pageCount) {
+        return registry.postBalances(BalancePart.selectPages(epoch, CHUNKS_ROOT, tree, firstPageIndex, pageCount));
+    }
+
+    private BalanceTree registerTree(long epoch, long... equities) {
+        return registerTree(epoch, createTree(equities));
+    }
+
+    private BalanceTree registerTree(long epoch, BalanceTree tree) {
+        List<WithdrawalLeaf> leaves = List.of(new WithdrawalLeaf(2, WITHDRAWN_TOTAL));
+        var checkpoint = new Checkpoint(
+                GENESIS.exchangeId(),
+                1,
+                epoch,
+                epoch,
+                5,
+                Digest.ZERO,
+                BalanceTree.computeStateDigest(CHUNKS_ROOT, tree.getRoot()),
+                new WithdrawalTree(leaves).getRoot(),
+                1,
+                DEPOSITED_TOTAL);
+        registry.postCheckpoint(new CheckpointSubmission(
+                new CheckpointCertificate(checkpoint, RegistryFixture.signStatement(checkpoint, 1, 0, 1)), leaves));
+        return tree;
+    }
+
+    /** The accounts have even ids, and a page each. */
+    private static BalanceTree createTree(long... equities) {
+        return new BalanceTree(IntStream.range(0, equities.length)
+                .mapToObj(index -> ByteBuffer.allocate(12)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putInt(2 * index)
+                        .putLong(equities[index])
+                        .array())
+                .toList());
+    }
+}
