@@ -14,6 +14,9 @@ public interface Engine extends AutoCloseable {
     /** The value of {@link #getNextDeadlineMs()} when no timer is armed. */
     long NO_DEADLINE = Long.MAX_VALUE;
 
+    /** The highest value for {@link #setThreadCount}. */
+    int MAX_THREAD_COUNT = 16;
+
     /** The upper bound of the length of a query's reply, in bytes. */
     int MAX_REPLY_LENGTH = 704 << 10;
 
@@ -59,6 +62,11 @@ public interface Engine extends AutoCloseable {
 
     /** Lets {@link #executeBatches} use {@code threadCount} threads, the caller's included. It starts at 1, and affects no result. */
     default void setThreadCount(int threadCount) {}
+
+    /** Returns how {@link #executeBatches} has executed its commands so far. */
+    default WindowStatistics getWindowStatistics() {
+        return new WindowStatistics();
+    }
 
     /**
      * Loads into the processor's cache what the next batches will touch. It changes no state, and calling it is optional.

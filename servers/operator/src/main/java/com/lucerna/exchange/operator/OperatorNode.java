@@ -65,6 +65,7 @@ public final class OperatorNode {
                 runtime.getWaker(AgentRole.CONSENSUS));
         var engine = new EngineAgent(
                 pipeline, feedQueries, runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS), runtime.metrics());
+        engine.setThreadCount(spec.settings().selectEngineThreadCount());
         var orderNetworks = new OrderNetworks(
                 createOrderNetwork(runtime, AgentRole.ORDER_PORT),
                 createOrderNetwork(runtime, AgentRole.SECOND_ORDER_PORT));

@@ -2,8 +2,10 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.WindowStatistics;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.feed.RequestCounter;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -38,6 +40,7 @@ final class Replayer {
     private long digestDurationNs;
     private long verifiedEpoch;
     private int verifiedCount;
+    private int threadCount = OperatorSettings.DEFAULT.selectEngineThreadCount();
 
     /**
      * The outcome of a replay.
@@ -57,6 +60,7 @@ final class Replayer {
             int verifiedCount,
             long messageCount,
             long executionNs,
+            WindowStatistics windows,
             @Nullable String mismatch) {}
 
     /** Gets each entry that takes effect and its output records, in order. */
@@ -70,12 +74,16 @@ final class Replayer {
         this.out = out;
     }
 
+    void setThreadCount(int threadCount) {
+        this.threadCount = threadCount;
+    }
+
     /** Replays up to {@code lastPosition}. */
     Report replayHistory(long lastPosition, Observer observer) {
         RestoredEpoch start = history.loadStartState();
         var machine = new StateMachine(start.cluster().copyState(), start.engine());
         try (var pipeline = new ReplayPipeline(
-                        machine, start.cluster().getOutputHash(), slot -> checkSlot(slot, observer));
+                        machine, start.cluster().getOutputHash(), threadCount, slot -> checkSlot(slot, observer));
                 var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1)) {
             mismatch = history.findStartCheckpoint()
                     .map(checkpoint -> compareCheckpoint(checkpoint, "loaded"))
@@ -95,6 +103,7 @@ final class Replayer {
                     verifiedCount,
                     messageCount,
                     System.nanoTime() - startNs - digestDurationNs,
+                    start.engine().getWindowStatistics(),
                     mismatch);
         }
     }

@@ -5,11 +5,14 @@ import com.lucerna.exchange.benchmarks.engine.DeterminismRun;
 import com.lucerna.exchange.benchmarks.engine.EngineBenchmark;
 import com.lucerna.exchange.benchmarks.engine.RiskFeatureBenchmark;
 import com.lucerna.exchange.benchmarks.engine.StressBenchmark;
+import com.lucerna.exchange.benchmarks.engine.ThreadBenchmark;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Engine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +34,8 @@ public final class BenchmarkCommand implements Subcommand {
     static final class WorkloadOptions {
         @Option(
                 names = "--mix",
-                description = "exchange-core, reference, scattered or margin-limit (default: reference).")
+                description =
+                        "exchange-core, reference, scattered, margin-limit, hot-market or quoting (default: reference).")
         String mixName = "reference";
 
         @Option(names = "--resting-orders", description = "Default: 1,200,000 for exchange-core, else 16,000,000.")
@@ -56,8 +60,8 @@ public final class BenchmarkCommand implements Subcommand {
                 mix = EngineBenchmark.Mix.valueOf(
                         mixName.toUpperCase(Locale.ROOT).replace('-', '_'));
             } catch (IllegalArgumentException _) {
-                throw new UserInputException(
-                        "--mix=" + mixName + " is not exchange-core, reference, scattered or margin-limit");
+                throw new UserInputException("--mix=" + mixName
+                        + " is not exchange-core, reference, scattered, margin-limit, hot-market or quoting");
             }
             checkPositive("--commands", commandCount);
             if (batchSize < 1 || batchSize > MAX_BATCH_SIZE) {
@@ -71,6 +75,24 @@ public final class BenchmarkCommand implements Subcommand {
     @Command(name = "engine", description = "Measures commands per second and batch latency on one thread.")
     void measureEngine(@Mixin WorkloadOptions options) {
         EngineBenchmark.measureThroughput(options.createSettings(seed), options.repeatCount, out);
+    }
+
+    @Command(name = "threads", description = "Measures commands per second on a backlog, for several thread counts.")
+    void measureThreads(
+            @Mixin WorkloadOptions options,
+            @Option(
+                            names = "--threads",
+                            defaultValue = "1,8",
+                            split = ",",
+                            description = "Thread counts (default: 1,8).")
+                    List<Integer> threadCounts) {
+        for (int threadCount : threadCounts) {
+            if (threadCount < 1 || threadCount > Engine.MAX_THREAD_COUNT) {
+                throw new UserInputException(
+                        "--threads=" + threadCount + " is outside [1, " + Engine.MAX_THREAD_COUNT + "]");
+            }
+        }
+        ThreadBenchmark.measureThroughput(options.createSettings(seed), threadCounts, options.repeatCount, out);
     }
 
     @Command(name = "checkpoint", description = "Measures latency during a checkpoint, and the time of a restore.")

@@ -16,7 +16,11 @@ public final class EngineBenchmark {
         /** The reference mix, with every cancel and amend aimed at a uniformly drawn old order of the sender. */
         SCATTERED(16_000_000),
         /** Traders at their margin limit in many markets send half of the commands, prices move, and many orders trade. */
-        MARGIN_LIMIT(4_000_000);
+        MARGIN_LIMIT(4_000_000),
+        /** The worst case for parallel windows: the same, with 70% of the commands in one market. */
+        HOT_MARKET(4_000_000),
+        /** The reference mix with client order ids, dead-man switches, stops, and mass quotes with protection. */
+        QUOTING(16_000_000);
 
         private final long defaultRestingOrderCount;
 
@@ -34,9 +38,13 @@ public final class EngineBenchmark {
             Mix mix, long seed, long restingOrderCount, long commandCount, int batchSize, boolean hasClientOrderIds) {
         RecordedRun recordRun(PrintWriter out) {
 
-            Function<ExchangeDriver, Workload> workloadFactory = driver -> mix == Mix.EXCHANGE_CORE
-                    ? new ExchangeCoreWorkload(driver, seed, restingOrderCount)
-                    : new ReferenceWorkload(driver, seed, restingOrderCount, mix, hasClientOrderIds);
+            Function<ExchangeDriver, Workload> workloadFactory = driver -> switch (mix) {
+                case EXCHANGE_CORE -> new ExchangeCoreWorkload(driver, seed, restingOrderCount);
+                case QUOTING ->
+                    new QuotingWorkload(
+                            driver, new ReferenceWorkload(driver, seed, restingOrderCount, mix, true), seed);
+                default -> new ReferenceWorkload(driver, seed, restingOrderCount, mix, hasClientOrderIds);
+            };
             out.println(this);
             Engines.warmUpCompiler();
             return RecordedRun.recordRun(workloadFactory, commandCount, batchSize, out);

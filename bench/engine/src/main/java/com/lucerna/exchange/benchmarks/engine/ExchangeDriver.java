@@ -1,10 +1,12 @@
 package com.lucerna.exchange.benchmarks.engine;
 
+import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.factory.EngineInspector;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;
@@ -22,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
+import com.lucerna.exchange.protocol.sbe.MassQuoteEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
@@ -33,6 +36,7 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
+import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
@@ -89,7 +93,10 @@ final class ExchangeDriver implements AutoCloseable {
     private final ResultDecoder result = new ResultDecoder();
     private final OrderEventDecoder orderEvent = new OrderEventDecoder();
 
+    private final BatchList batchList = new BatchList();
+
     private Engine engine = createEngine();
+    private boolean usesWindows;
     private final @Nullable BatchLog log;
     private OrderListener orderListener = (_, _) -> {};
     private int senderKeyId;
@@ -126,6 +133,13 @@ final class ExchangeDriver implements AutoCloseable {
     void replaceEngine(Engine replacement) {
         engine.close();
         engine = replacement;
+    }
+
+    /** Makes the present engine execute each batch in a parallel window if it may. */
+    void forceWindows(int threadCount) {
+        engine.setThreadCount(threadCount);
+        EngineInspector.forceWindows(engine, /* seed= */ 0);
+        usesWindows = true;
     }
 
     void setOrderListener(OrderListener listener) {
@@ -259,6 +273,28 @@ final class ExchangeDriver implements AutoCloseable {
         commands.end(beginCommand(accountId, new SetDeadManSwitchEncoder()).timeoutMs(timeoutMs));
     }
 
+    /** Quotes {@code levelCount} adjacent prices on each side, from {@code distanceTicks} off the center, in group 0. */
+    void replaceQuotes(int accountId, int marketId, int centerTicks, int distanceTicks, int levelCount, int lots) {
+        MassQuoteEncoder command =
+                beginCommand(accountId, new MassQuoteEncoder()).marketId(marketId);
+        MassQuoteEncoder.BidsEncoder bids = command.bidsCount(levelCount);
+        for (int level = 0; level < levelCount; level++) {
+            bids.next().priceTicks(centerTicks - distanceTicks - level).lots(lots);
+        }
+        MassQuoteEncoder.AsksEncoder asks = command.asksCount(levelCount);
+        for (int level = 0; level < levelCount; level++) {
+            asks.next().priceTicks(centerTicks + distanceTicks + level).lots(lots);
+        }
+        commands.end(command);
+    }
+
+    void setQuoteProtection(int accountId, long windowMs, long maxNotional) {
+        commands.end(beginCommand(accountId, new SetQuoteProtectionEncoder())
+                .windowMs(windowMs)
+                .freezeMs(windowMs)
+                .maxNotional(maxNotional));
+    }
+
     /** Applies a funding rate in all markets. */
     void settleFunding(int ratePpb) {
         adminCommands.end(adminCommands.begin(new SettleFundingEncoder()).ratePpb(ratePpb));
@@ -325,7 +361,13 @@ final class ExchangeDriver implements AutoCloseable {
         flushCommands();
         output.clear();
         long startNs = System.nanoTime();
-        engine.execute(position, getTimeMs(), inputs.getBuffer(), 0, inputs.getLength(), output);
+        if (usesWindows) {
+            batchList.clear();
+            batchList.addBatch(position, getTimeMs(), inputs.getBuffer(), 0, inputs.getLength());
+            engine.executeBatches(batchList, output);
+        } else {
+            engine.execute(position, getTimeMs(), inputs.getBuffer(), 0, inputs.getLength(), output);
+        }
         lastBatchNs = System.nanoTime() - startNs;
         if (log != null) {
             log.appendBatch(position, getTimeMs(), batchCommandCount, inputs.getBuffer(), inputs.getLength());

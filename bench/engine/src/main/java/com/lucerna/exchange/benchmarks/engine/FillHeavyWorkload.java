@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 final class FillHeavyWorkload extends Workload {
     private static final int ACCOUNT_COUNT = 1_000;
     private static final int TRADED_MARKET_COUNT = 8;
+    private static final int BURST_PERIOD_MS = 200;
     private static final long START_TICKS = 7_919;
     private static final long THIN_CASH = 300 * CASH_UNIT;
 
@@ -41,7 +42,8 @@ final class FillHeavyWorkload extends Workload {
     @Override
     void addCommands(int maxCount) {
         int accountId = FIRST_ACCOUNT_ID + random.nextInt(ACCOUNT_COUNT);
-        if (random.nextInt(200) == 0) {
+        // Such a batch is serial, so these inputs come in bursts.
+        if (driver.getTimeMs() % BURST_PERIOD_MS < BURST_PERIOD_MS / 10 && random.nextInt(20) == 0) {
             driver.cancelAllOrders(accountId);
             driver.depositCash(accountId, random.nextLong(1, THIN_CASH / 10));
             return;

@@ -41,6 +41,7 @@ final class ReferenceWorkload extends Workload {
     private final long restingOrderCount;
     private final int coldPercent;
     private final boolean isAtMarginLimit;
+    private final int hotPercent;
     private final boolean hasClientOrderIds;
     private final ZipfSampler bookMarkets = new ZipfSampler(MARKET_COUNT, 0.8);
     private final ZipfSampler flowMarkets = new ZipfSampler(MARKET_COUNT, 1.1);
@@ -65,7 +66,8 @@ final class ReferenceWorkload extends Workload {
         random = new SplittableRandom(seed);
         this.restingOrderCount = restingOrderCount;
         coldPercent = mix == EngineBenchmark.Mix.SCATTERED ? 100 : 12;
-        isAtMarginLimit = mix == EngineBenchmark.Mix.MARGIN_LIMIT;
+        isAtMarginLimit = mix == EngineBenchmark.Mix.MARGIN_LIMIT || mix == EngineBenchmark.Mix.HOT_MARKET;
+        hotPercent = mix == EngineBenchmark.Mix.HOT_MARKET ? 70 : 0;
         this.hasClientOrderIds = hasClientOrderIds;
         Arrays.setAll(preloadedByAccountId, _ -> new OrderPool());
     }
@@ -151,7 +153,9 @@ final class ReferenceWorkload extends Workload {
         int accountId =
                 isMaker ? FIRST_ACCOUNT_ID + makers.sampleIndex(random) : FIRST_TRADER_ID + traders.sampleIndex(random);
         for (int count = Math.min(maxCount, isMaker ? sampleChoice(BURST_LENGTHS) : 1); count > 0; count--) {
-            addCommand(accountId, 1 + flowMarkets.sampleIndex(random));
+            addCommand(
+                    accountId,
+                    hotPercent > 0 && random.nextInt(100) < hotPercent ? 1 : 1 + flowMarkets.sampleIndex(random));
         }
     }
 

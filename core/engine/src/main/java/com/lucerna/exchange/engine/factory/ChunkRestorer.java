@@ -16,9 +16,9 @@ final class ChunkRestorer implements EngineRestorer {
 
     private boolean isOpen = true;
 
-    ChunkRestorer(SignatureVerifier verifier, int rulesVersion, int shardCount) {
+    ChunkRestorer(SignatureVerifier verifier, int rulesVersion) {
         this.verifier = verifier;
-        state = new ExchangeState(rulesVersion, shardCount);
+        state = new ExchangeState(rulesVersion);
         loader = new StateLoader(state);
     }
 

@@ -43,11 +43,7 @@ public final class Engines {
 
     /** Starts rebuilding an engine from the chunks of a {@link FrozenState}. */
     public static EngineRestorer startRestore(SignatureVerifier verifier, int rulesVersion) {
-        return startRestore(verifier, rulesVersion, 1);
-    }
 
-    /** The same for an engine that divides its markets into {@code shardCount} shards, which changes no result. */
-    public static EngineRestorer startRestore(SignatureVerifier verifier, int rulesVersion, int shardCount) {
-        return new ChunkRestorer(verifier, RulesVersion.checkSupported(rulesVersion), shardCount);
+        return new ChunkRestorer(verifier, RulesVersion.checkSupported(rulesVersion));
     }
 }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.factory;
 
+import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EngineTimes;
 import com.lucerna.exchange.engine.EpochSchedule;
@@ -9,6 +10,7 @@ import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.WindowStatistics;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -17,6 +19,7 @@ import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.BatchExecutor;
 import com.lucerna.exchange.engine.trading.query.QueryExecutor;
+import com.lucerna.exchange.engine.trading.window.WindowScheduler;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -24,6 +27,7 @@ import org.agrona.MutableDirectBuffer;
 final class TradingEngine implements Engine {
     private final ExchangeState state;
     private final BatchExecutor batchExecutor;
+    private final WindowScheduler scheduler;
     private final QueryExecutor queryExecutor;
     private EpochSchedule epochSchedule = new EpochSchedule(0, 0);
 
@@ -34,6 +38,7 @@ final class TradingEngine implements Engine {
         this.state = state;
 
         batchExecutor = new BatchExecutor(state, verifier);
+        scheduler = new WindowScheduler(state, batchExecutor);
         queryExecutor = new QueryExecutor(state);
     }
 
@@ -41,6 +46,23 @@ final class TradingEngine implements Engine {
     public void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
         checkOpen();
         batchExecutor.executeBatch(position, timeMs, inputs, offset, length, output);
+    }
+
+    @Override
+    public int executeBatches(BatchList batches, OutputBuffer output) {
+        checkOpen();
+        return scheduler.executeBatches(batches, output);
+    }
+
+    @Override
+    public void setThreadCount(int threadCount) {
+        checkOpen();
+        scheduler.setThreadCount(threadCount);
+    }
+
+    @Override
+    public WindowStatistics getWindowStatistics() {
+        return scheduler.statistics;
     }
 
     @Override
@@ -183,8 +205,13 @@ final class TradingEngine implements Engine {
     public void close() {
         if (!isClosed) {
             isClosed = true;
+            scheduler.setThreadCount(1);
             state.store.releaseReference();
         }
+    }
+
+    WindowScheduler getScheduler() {
+        return scheduler;
     }
 
     ExchangeState getState() {

@@ -127,13 +127,20 @@ public final class SortedIndex {
         if (root == NO_INDEX || compareKey(major, minor, firstNode) < 0) {
             firstNode = node;
         }
-        root = insertNode(root, node);
+        setRoot(insertNode(root, node));
+    }
+
+    /** The trees of different workers can share a cache line, so an unchanged root is not written. */
+    private void setRoot(int index) {
+        if (index != root) {
+            root = index;
+        }
     }
 
     /** Removes a key that exists. */
     public void removeEntry(long major, long minor) {
         boolean isFirst = compareKey(major, minor, firstNode) == 0;
-        root = deleteKey(root, major, minor);
+        setRoot(deleteKey(root, major, minor));
         if (isFirst) {
             firstNode = nodes.getRecord(findLeftmost(root));
         }

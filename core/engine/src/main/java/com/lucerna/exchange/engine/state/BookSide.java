@@ -135,7 +135,7 @@ public final class BookSide {
 
     /** Returns the level of this price, which may be empty, or a level of the unused page 0 if it has no page. */
     int findLevelId(int priceTicks) {
-        return pages.findLevelId(id, priceTicks ^ rankMask);
+        return pages.findLevelId(id, priceTicks ^ rankMask, pageByFirstRank);
     }
 
     void appendOrder(long order) {
@@ -194,7 +194,7 @@ public final class BookSide {
             pageByFirstRank.addEntry(rank - slot, 0, pageIndex);
         }
         LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), 1L << slot);
-        pages.addToLevelCount(1);
+        pages.levelCount.addAmount(1);
         int levelId = pageIndex << LevelPages.SLOT_BITS | slot;
         if (rank < bestRank) {
             bestRank = rank;
@@ -205,7 +205,7 @@ public final class BookSide {
 
     private void closeLevel(int levelId) {
         int pageIndex = levelId >>> LevelPages.SLOT_BITS;
-        pages.addToLevelCount(-1);
+        pages.levelCount.addAmount(-1);
         if (LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), -(1L << (levelId & LevelPages.SLOT_MASK))) == 0) {
             int rank = getRank(levelId);
             pageByFirstRank.removeEntry(rank & ~LevelPages.SLOT_MASK, 0);
@@ -219,8 +219,7 @@ public final class BookSide {
 
     private int findLevelIdFrom(long rank) {
         long firstRank = rank & ~LevelPages.SLOT_MASK;
-        int levelId =
-                findLevelIdInPage(pages.findPageIndex((long) id << Integer.SIZE | firstRank), (int) (rank - firstRank));
+        int levelId = findLevelIdInPage(pageByFirstRank.findFloorValue(firstRank, 0), (int) (rank - firstRank));
         return levelId != NO_LEVEL ? levelId : findLevelIdInPage(pageByFirstRank.findHigherValue(firstRank, 0), 0);
     }
 

@@ -80,7 +80,11 @@ public final class KnownOrders {
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
     public long findByClientId(int accountId, long id) {
-        int hash = ClientOrderIds.computeHash(hashSeed, accountId, id);
+        return findByClientId(accountId, id, hashClientId(accountId, id));
+    }
+
+    /** The same for a caller that has the {@link #hashClientId hash}. */
+    public long findByClientId(int accountId, long id, int hash) {
         long slot = orderByClientId.findFirstSlot(hash);
         for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
             long order = table.getRecord(HashIndex.getValue(slot));
@@ -144,7 +148,11 @@ public final class KnownOrders {
 
     /** Returns the address where the search for a client order id starts, for prefetching. */
     public long getClientIdSlot(int accountId, long id) {
-        return orderByClientId.getHomeSlot(ClientOrderIds.computeHash(hashSeed, accountId, id));
+        return orderByClientId.getHomeSlot(hashClientId(accountId, id));
+    }
+
+    public int hashClientId(int accountId, long id) {
+        return ClientOrderIds.computeHash(hashSeed, accountId, id);
     }
 
     /** Returns the order's extension to read, which is the all-zero record if it has none. */
@@ -167,12 +175,31 @@ public final class KnownOrders {
             orderById.addRecord(order);
         }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
-            orderByClientId.addEntry(computeClientIdHash(order), table.getIndex(order));
+            indexClientId(order);
         }
     }
 
+    public void indexClientId(long order) {
+        orderByClientId.addEntry(computeClientIdHash(order), table.getIndex(order));
+    }
+
+    /** Retains a writable order that closes now if it has a client order id, and otherwise frees it. */
+    public void releaseClosedOrder(long order, boolean isIndexed) {
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
+            if (!isIndexed) {
+                indexOrder(order);
+            }
+            retainClosedOrder(order);
+            return;
+        }
+        if (isIndexed) {
+            orderById.removeRecord(order);
+        }
+        freeOrder(order);
+    }
+
     /** Starts the retention of an indexed, writable order that closes now. */
-    void retainClosedOrder(long order) {
+    private void retainClosedOrder(long order) {
         OrderRecord.CLOSE_TIME_MS.set(order, RuleClocks.getServiceMs(global));
         appendClosedOrder(order);
         if (closedOrders.getOrderCount() > EngineLimits.MAX_CLOSED_ORDERS && !limitsKnownOrders.getAsBoolean()) {
@@ -222,19 +249,19 @@ public final class KnownOrders {
         return List.of(closedOrders.describeList(), closedWebOrders.describeList());
     }
 
-    /** Forgets one slice of each FIFO's orders whose retention has ended. */
-    public void forgetClosedOrders(int inputBytes) {
+    /** Forgets one slice of each FIFO's orders whose retention has ended at {@code serviceMs}. */
+    public void forgetClosedOrders(int inputBytes, long serviceMs) {
         int maxCount = computeSliceSize(limitsKnownOrders.getAsBoolean() ? inputBytes : 0);
-        forgetDueOrders(closedOrders, maxCount);
-        forgetDueOrders(closedWebOrders, maxCount);
+        forgetDueOrders(closedOrders, maxCount, serviceMs);
+        forgetDueOrders(closedWebOrders, maxCount, serviceMs);
     }
 
     static int computeSliceSize(int inputBytes) {
         return BASE_FORGOTTEN_ORDERS_PER_BATCH + inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER;
     }
 
-    private void forgetDueOrders(ClosedOrderQueue queue, int maxCount) {
-        long closeTimeMs = RuleClocks.getServiceMs(global) - queue.retentionMs;
+    private void forgetDueOrders(ClosedOrderQueue queue, int maxCount, long serviceMs) {
+        long closeTimeMs = serviceMs - queue.retentionMs;
         for (int i = 0; i < maxCount && queue.getOrderCount() > 0; i++) {
             if (OrderRecord.CLOSE_TIME_MS.get(queue.getOrder(0)) > closeTimeMs) {
                 return;
@@ -318,7 +345,7 @@ public final class KnownOrders {
     }
 
     /** Frees an order that is in no index. */
-    void freeOrder(long order) {
+    private void freeOrder(long order) {
         if (OrderRecord.EXTENSION.get(order) != NO_INDEX) {
             extensions.freeRecord(getExtension(order));
         }
@@ -357,8 +384,13 @@ public final class KnownOrders {
         }
         for (int i = 0; i < queue.prefetchedCount; i++) {
             orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
-            prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(queue.getOrder(i))));
+            prefetcher.touchLine(getClientIdSlot(queue.getOrder(i)));
         }
+    }
+
+    /** Returns the address where the search for the order's client order id starts, for prefetching. */
+    public long getClientIdSlot(long order) {
+        return orderByClientId.getHomeSlot(computeClientIdHash(order));
     }
 
     private void addWebOrderCount(long order, int change) {

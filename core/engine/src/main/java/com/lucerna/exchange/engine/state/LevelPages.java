@@ -2,20 +2,21 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
+import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.memory.Field;
-import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.ListSeekIndex;
 import com.lucerna.exchange.engine.memory.RecordList;
 import com.lucerna.exchange.engine.memory.RecordType;
 import com.lucerna.exchange.engine.memory.Region;
+import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
- * The price levels of one shard's books, in pages of 64 adjacent prices. A hash index finds a page, so an order at a price that
+ * The price levels of all books, in pages of 64 adjacent prices. A cache finds a page, so an order at a price that
  * is in use touches no tree. A level's id is its page's index times 64 plus its slot. All of it is derived state.
  */
 final class LevelPages {
@@ -53,41 +54,26 @@ final class LevelPages {
     private final long pagesAddress;
     private final Region levels;
     private final long levelsAddress;
-    private final HashIndex pageByKey;
-    private final long hashSeed;
 
     /**
-     * For each book side, a direct-mapped cache in front of the hash index: the page's number in the high half and its
-     * index in the low half. Pages near the best price share a few cache lines here, but have one each in the hash index.
+     * For each book side, a direct-mapped cache in front of its tree of pages: the page's number in the high half and its
+     * index in the low half. Pages near the best price share a few cache lines here, but have one each in the tree.
      */
     private final long recentPagesAddress;
 
-    private long levelCount;
+    final Counter levelCount;
 
-    /** The memory that all shards use, so that a level id is valid in each. */
-    record Storage(Table pages, Region levels, Region recentPages) {
-        Storage(Store store) {
-            this(
-                    Table.createDerivedTable(store, PAGE, MAX_PAGE_COUNT),
-                    store.createRegion("price levels", ((MAX_PAGE_COUNT + 1L) << SLOT_BITS) * LEVEL_BYTES),
-                    store.createRegion("recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES));
-        }
-
-        long getUnusedLevelBytes(long levelCount) {
-            return (((long) pages.getRecordCount() << SLOT_BITS) - levelCount) * LEVEL_BYTES;
-        }
-    }
-
-    LevelPages(Store store, Table orders, Storage storage) {
+    LevelPages(Store store, Table orders) {
         queueSeekIndex = new ListSeekIndex(
                 store, orders, QUEUE, OrderRecord.PRIORITY, OrderRecord.ORDER_ID, EngineLimits.MAX_OPEN_ORDERS);
-        pages = storage.pages();
-        levels = storage.levels();
+        pages = Table.createDerivedTable(store, PAGE, MAX_PAGE_COUNT);
+        levels = store.createRegion("price levels", ((MAX_PAGE_COUNT + 1L) << SLOT_BITS) * LEVEL_BYTES);
         levelsAddress = levels.getAddress();
         pagesAddress = pages.getAddress();
-        pageByKey = new HashIndex(store, "level page index", MAX_PAGE_COUNT);
-        hashSeed = store.getHashSeed();
-        recentPagesAddress = storage.recentPages().getAddress();
+        recentPagesAddress = store.createRegion(
+                        "recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES)
+                .getAddress();
+        levelCount = new Counter(store);
     }
 
     long getLevel(int levelId) {
@@ -106,13 +92,13 @@ final class LevelPages {
     }
 
     /** Returns the level of a rank, which may be empty, or a level of the unused page 0 if the rank has no page. */
-    int findLevelId(int bookId, int rank) {
+    int findLevelId(int bookId, int rank, SortedIndex pageByFirstRank) {
         int pageNumber = rank >>> SLOT_BITS;
         long entryAddress = getRecentPageEntry(bookId, rank);
         long entry = UnsafeApi.getLong(entryAddress);
         int pageIndex = (int) entry;
         if (entry >>> Integer.SIZE != pageNumber || pageIndex == NO_INDEX) {
-            pageIndex = findPageIndex(getPageKey(bookId, rank));
+            pageIndex = pageByFirstRank.findFloorValue(rank & ~SLOT_MASK, 0);
             UnsafeApi.putLong(entryAddress, (long) pageNumber << Integer.SIZE | pageIndex);
         }
         return pageIndex << SLOT_BITS | (rank & SLOT_MASK);
@@ -131,24 +117,16 @@ final class LevelPages {
         return (long) bookId << Integer.SIZE | Integer.toUnsignedLong(rank & ~SLOT_MASK);
     }
 
-    int findPageIndex(long key) {
-        int hash = computeHash(key);
-        for (long slot = pageByKey.findFirstSlot(hash);
-                slot != HashIndex.NO_SLOT;
-                slot = pageByKey.findNextSlot(slot, hash)) {
-            if (KEY.get(pages.getRecord(HashIndex.getValue(slot))) == key) {
-                return HashIndex.getValue(slot);
-            }
-        }
-        return NO_INDEX;
-    }
-
     int createPage(long key) {
         long page = pages.allocateRecord();
         int pageIndex = pages.getIndex(page);
         KEY.set(page, key);
-        levels.ensureUsed(((pageIndex + 1L) << SLOT_BITS) * LEVEL_BYTES);
-        pageByKey.addEntry(computeHash(key), pageIndex);
+        long usedBytes = ((pageIndex + 1L) << SLOT_BITS) * LEVEL_BYTES;
+        if (usedBytes > levels.getUsedBytes()) {
+            synchronized (levels) {
+                levels.ensureUsed(usedBytes);
+            }
+        }
         return pageIndex;
     }
 
@@ -156,23 +134,15 @@ final class LevelPages {
     void freePage(int pageIndex) {
         long key = KEY.get(getPage(pageIndex));
         UnsafeApi.putLong(getRecentPageEntry((int) (key >>> Integer.SIZE), (int) key), 0);
-        pageByKey.removeEntry(computeHash(key), pageIndex);
+
         pages.freeRecord(getPage(pageIndex));
     }
 
-    long getLevelCount() {
-        return levelCount;
-    }
-
-    void addToLevelCount(int delta) {
-        levelCount += delta;
+    long getUnusedLevelBytes() {
+        return (((long) pages.getRecordCount() << SLOT_BITS) - levelCount.getValue()) * LEVEL_BYTES;
     }
 
     long getLiveBytes() {
-        return pageByKey.getLiveBytes() + levelCount * LEVEL_BYTES;
-    }
-
-    private int computeHash(long key) {
-        return (int) HashIndex.mixKey(hashSeed, key);
+        return pages.getLiveBytes() + (long) levelCount.getValue() * LEVEL_BYTES;
     }
 }

@@ -17,8 +17,6 @@ public final class Market {
     /** The value of one lot at one tick. */
     public final long unit;
 
-    final MarketState shard;
-
     /** The untriggered orders that are deferred, and so in neither trigger index. */
     int deferredOrderCount;
 
@@ -50,20 +48,20 @@ public final class Market {
             long record,
             BookSide bids,
             BookSide asks,
-            MarketState shard,
+            Table treeNodes,
             Table queueNodes,
             MarketSet triggerCandidates) {
         this.triggerCandidates = triggerCandidates;
         this.table = table;
         this.record = record;
-        this.shard = shard;
+
         this.bids = bids;
         this.asks = asks;
         id = MarketRecord.MARKET_ID.get(record);
         unit = MarketRecord.computeUnit(
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
-        risingTriggers = new SortedIndex(shard.treeNodes);
-        fallingTriggers = new SortedIndex(shard.treeNodes);
+        risingTriggers = new SortedIndex(treeNodes);
+        fallingTriggers = new SortedIndex(treeNodes);
         longQueue = new BinomialHeap(queueNodes);
         shortQueue = new BinomialHeap(queueNodes);
     }
@@ -155,6 +153,10 @@ public final class Market {
     /** Returns the lowest initial margin rate, which is that of the first tier. */
     public int getMinMarginPpm() {
         return firstTierPpm;
+    }
+
+    public int getMaxMarginPpm() {
+        return tierPpms[tierCount - 1];
     }
 
     /** Returns the lowest margin rate that a position may have. It caps the basis and the funding rate. */

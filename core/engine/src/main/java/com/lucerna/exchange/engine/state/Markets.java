@@ -2,8 +2,10 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.BinomialHeap;
+import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -13,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The listed markets, and the versions that tell when per-account caches are out of date. */
 public final class Markets {
+
+    /** A worker of a parallel window has the markets of whole shards. No result depends on this number. */
+    public static final int SHARD_COUNT = 128;
+    /** For each open order a trigger or a live-order entry, and the level pages. */
+    private static final int MAX_BOOK_NODE_COUNT = EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_PRICE_LEVELS;
 
     public final Table table;
     /** Includes every market that {@link Market#hasScanState has scan state}. */
@@ -24,11 +31,11 @@ public final class Markets {
     private final long ordersAddress;
 
     private final Table queueNodes;
-    private final LevelPages.Storage levelStorage;
-    /** By market id modulo their count. */
-    private final MarketState[] shards;
-    /** Those of any shard, for prefetching, which uses only the storage. */
+    private final Table bookNodes;
     private final LevelPages levelPages;
+
+    final Counter openOrderCount;
+    final Counter untriggeredOrderCount;
 
     private final @Nullable Market[] marketById = new Market[EngineLimits.MAX_MARKET_ID + 1];
     private final Market[] @Nullable [] singletonById = new Market[EngineLimits.MAX_MARKET_ID + 1][];
@@ -54,16 +61,16 @@ public final class Markets {
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
     private long fundingScheduleStartMs;
 
-    Markets(Store store, Table orders, Table treeNodes, int shardCount) {
+    Markets(Store store, Table orders, Table treeNodes) {
         this.orders = orders;
         ordersAddress = orders.getAddress();
 
         table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
         queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
-        levelStorage = new LevelPages.Storage(store);
-        shards = new MarketState[shardCount];
-        Arrays.setAll(shards, _ -> new MarketState(store, orders, levelStorage));
-        levelPages = shards[0].levelPages;
+        bookNodes = SortedIndex.createNodeTable(store, MAX_BOOK_NODE_COUNT);
+        levelPages = new LevelPages(store, orders);
+        openOrderCount = new Counter(store);
+        untriggeredOrderCount = new Counter(store);
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
         liveTimes = new MarketTimeIndex(treeNodes);
         markSourceTimes = new MarketTimeIndex(treeNodes);
@@ -105,33 +112,21 @@ public final class Markets {
         return listedMarkets.length == 0 ? 0 : listedMarkets[listedMarkets.length - 1].id;
     }
 
-    MarketState getShard(int marketId) {
-        return shards[marketId % shards.length];
+    public static int getShardIndex(int marketId) {
+        return marketId & (SHARD_COUNT - 1);
     }
 
     public int countOpenOrders() {
-        int orderCount = 0;
-        for (MarketState shard : shards) {
-            orderCount += shard.openOrderCount;
-        }
-        return orderCount;
+        return openOrderCount.getValue();
     }
 
     /** It is exact between commands. */
     public int countRestingOrders() {
-        int orderCount = 0;
-        for (MarketState shard : shards) {
-            orderCount += shard.openOrderCount - shard.untriggeredOrderCount;
-        }
-        return orderCount;
+        return openOrderCount.getValue() - untriggeredOrderCount.getValue();
     }
 
-    private long countLevels() {
-        long levelCount = 0;
-        for (MarketState shard : shards) {
-            levelCount += shard.levelPages.getLevelCount();
-        }
-        return levelCount;
+    private int countLevels() {
+        return levelPages.levelCount.getValue();
     }
 
     /** Returns all markets for id 0, else the one market, or null if it is not listed. */
@@ -145,10 +140,10 @@ public final class Markets {
     /** Lists the market of a record whose id, tick size and lot size are set. */
     public Market addMarket(long record) {
         int marketId = MarketRecord.MARKET_ID.get(record);
-        MarketState shard = getShard(marketId);
-        BookSide bids = new BookSide(marketId, Sides.BUY, shard.levelPages, orders, shard.treeNodes);
-        BookSide asks = new BookSide(marketId, Sides.SELL, shard.levelPages, orders, shard.treeNodes);
-        Market market = new Market(table, record, bids, asks, shard, queueNodes, triggerCandidates);
+
+        BookSide bids = new BookSide(marketId, Sides.BUY, levelPages, orders, bookNodes);
+        BookSide asks = new BookSide(marketId, Sides.SELL, levelPages, orders, bookNodes);
+        Market market = new Market(table, record, bids, asks, bookNodes, queueNodes, triggerCandidates);
         marketById[marketId] = market;
         singletonById[marketId] = new Market[] {market};
         listedMarkets = Arrays.stream(marketById).filter(Objects::nonNull).toArray(Market[]::new);
@@ -254,13 +249,18 @@ public final class Markets {
      * and returns their count. No market is both.
      */
     public int listFundingMarkets(long earliestMs, long latestMs, int[] marketIds) {
-        if (nextFundingTimeMs > earliestMs && fundingScheduleStartMs <= latestMs) {
+        if (!hasFundingWork(earliestMs, latestMs)) {
             return 0;
         }
         int dueCount = fundingTimes.listMarketsBefore(earliestMs + 1, marketIds, 0, marketIds.length);
         int count = fundingScheduleStarts.listMarketsBefore(-latestMs, marketIds, dueCount, marketIds.length);
         Arrays.sort(marketIds, 0, count);
         return count;
+    }
+
+    /** Returns whether {@link #listFundingMarkets} finds a market. */
+    public boolean hasFundingWork(long earliestMs, long latestMs) {
+        return nextFundingTimeMs <= earliestMs || fundingScheduleStartMs > latestMs;
     }
 
     public void discardDeleveragingQueues() {
@@ -279,6 +279,11 @@ public final class Markets {
                 && book.findFirstOrder(book.findLevelId(priceTicks)) == Table.NO_RECORD;
     }
 
+    /** Returns whether {@code levelCount} more levels stay below every limit of levels. */
+    public boolean hasRoomForLevels(int levelCount) {
+        return countLevels() + levelCount < EngineLimits.MAX_SHARED_PRICE_LEVELS;
+    }
+
     public boolean areSharedLevelsUsed() {
         return countLevels() >= EngineLimits.MAX_SHARED_PRICE_LEVELS;
     }
@@ -294,14 +299,14 @@ public final class Markets {
     }
 
     /** Prefetches what appending an order to a level of any book writes, once the level is in the cache. */
-    public void prefetchLevelTail(int levelId) {
-        LevelPages.QUEUE.prefetchTail(ordersAddress, levelPages.getLevel(levelId));
+    public void prefetchLevelTail(Prefetcher prefetcher, int levelId) {
+        LevelPages.QUEUE.prefetchTail(prefetcher, ordersAddress, levelPages.getLevel(levelId));
     }
 
     /** Prefetches what taking an order out of its book writes, once the order is in the cache. */
-    public void prefetchBookRemoval(long order) {
+    public void prefetchBookRemoval(Prefetcher prefetcher, long order) {
         prefetchLevel(OrderRecord.LEVEL.get(order));
-        LevelPages.QUEUE.prefetchNeighbours(ordersAddress, order);
+        LevelPages.QUEUE.prefetchNeighbours(prefetcher, ordersAddress, order);
     }
 
     void clearLaterFields(int rulesVersion) {
@@ -364,17 +369,11 @@ public final class Markets {
     }
 
     long getUnusedLevelBytes() {
-        return levelStorage.getUnusedLevelBytes(countLevels());
+        return levelPages.getUnusedLevelBytes();
     }
 
     long getLiveBytes() {
-        long byteCount = table.getLiveBytes()
-                + queueNodes.getLiveBytes()
-                + levelStorage.pages().getLiveBytes();
-        for (MarketState shard : shards) {
-            byteCount += shard.getLiveBytes();
-        }
-        return byteCount;
+        return table.getLiveBytes() + queueNodes.getLiveBytes() + bookNodes.getLiveBytes() + levelPages.getLiveBytes();
     }
 
     /** Centers every envelope, not only the one that was left, so that a drift of all markets invalidates once. */

@@ -4,7 +4,8 @@ import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.memory.SequentialIdIndex;
+import com.lucerna.exchange.engine.memory.Counter;
+import com.lucerna.exchange.engine.memory.ListSeekIndex;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -20,14 +21,17 @@ public final class OpenOrders {
     private final StopSides stopSides;
     private final LastOrderEvents lastEvents;
     private final Table orders;
-    private final SequentialIdIndex orderById;
+
     private final long global;
     private final long ordersAddress;
     private final long positionsAddress;
-    private final long accountsAddress;
+
     private final AccountState accounts;
     private final Markets markets;
     private final MarginSums marginSums;
+    /** Over the orders of each side of a position. The list id is the address of the side block. */
+    private final ListSeekIndex sideSeekIndex;
+    /** Workers change this index and {@link #deferredTriggers} under its monitor, and never read either. */
     private final SortedIndex orderByExpiry;
     /** The key is (id of the holder, 2 * market id + side), and the value the position. */
     private final SortedIndex voidedSides;
@@ -38,7 +42,7 @@ public final class OpenOrders {
     private final SortedIndex deferredTriggers;
 
     /** The untriggered orders that have fills. No order is filled while it is untriggered. */
-    private int untriggeredRemainderCount;
+    private final Counter untriggeredRemainderCount;
 
     OpenOrders(
             Store store,
@@ -60,10 +64,17 @@ public final class OpenOrders {
         this.markets = markets;
         this.marginSums = marginSums;
         orders = knownOrders.table;
-        orderById = knownOrders.orderById;
+
         ordersAddress = orders.getAddress();
         positionsAddress = accounts.positions.getAddress();
-        accountsAddress = accounts.table.getAddress();
+        sideSeekIndex = new ListSeekIndex(
+                store,
+                orders,
+                PositionRecord.ORDERS,
+                OrderRecord.ORDER_ID,
+                OrderRecord.ORDER_ID,
+                EngineLimits.MAX_OPEN_ORDERS);
+        untriggeredRemainderCount = new Counter(store);
         orderByExpiry = new SortedIndex(treeNodes);
         voidedSides = new SortedIndex(treeNodes);
         voidedSidesByMarket = new SortedIndex(treeNodes);
@@ -75,15 +86,13 @@ public final class OpenOrders {
     }
 
     public long getAccount(long order) {
-        return AccountState.getAccount(accountsAddress, OrderRecord.ACCOUNT_ID.get(order));
+        return accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order));
     }
 
     /** Returns the first open order of a position's side with an id above {@code orderId}, or no record. */
     public long findOrderAfter(long position, int side, long orderId) {
         long sideBlock = PositionRecord.getSideBlock(position, side);
-        return markets.getShard(PositionRecord.MARKET_ID.get(position))
-                .sideSeekIndex
-                .findFirstAbove(sideBlock, sideBlock, orderId);
+        return sideSeekIndex.findFirstAbove(sideBlock, sideBlock, orderId);
     }
 
     /** Returns the side's first stop above {@code orderId} that its pending mass cancel spares, or no record. */
@@ -278,15 +287,20 @@ public final class OpenOrders {
     public void linkOrder(long order, Market market) {
         long sideBlock = getSideBlock(order);
         PositionRecord.ORDERS.appendRecord(ordersAddress, sideBlock, order);
-        market.shard.sideSeekIndex.addRecord(sideBlock, order);
+        sideSeekIndex.addRecord(sideBlock, order);
         PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, isVoided(order) ? 0 : 1);
         AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), 1);
     }
 
     /** The part of {@link #openOrder} that concerns the id indexes and the count. */
     public void indexOrder(long order, Market market) {
-        knownOrders.indexOrder(order);
-        market.shard.openOrderCount++;
+        WindowWorker worker = accounts.findWorker();
+        if (worker == null) {
+            knownOrders.indexOrder(order);
+        } else {
+            worker.deferIndexing(order);
+        }
+        markets.openOrderCount.addAmount(1);
     }
 
     /** The part of {@link #openOrder} that concerns the extension. */
@@ -299,7 +313,9 @@ public final class OpenOrders {
         }
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
-            orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
+            synchronized (orderByExpiry) {
+                orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
+            }
         }
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
             PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), 1);
@@ -381,30 +397,34 @@ public final class OpenOrders {
     }
 
     boolean hasUntriggeredRemainder() {
-        return untriggeredRemainderCount != 0;
+        return untriggeredRemainderCount.getValue() != 0;
     }
 
     private void indexTrigger(long order, Market market) {
-        market.shard.untriggeredOrderCount++;
-        untriggeredRemainderCount += Long.signum(OrderRecord.FILLED_LOTS.get(order));
+        markets.untriggeredOrderCount.addAmount(1);
+        untriggeredRemainderCount.addAmount(Long.signum(OrderRecord.FILLED_LOTS.get(order)));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
             market.checkTriggers();
         } else {
-            deferredTriggers.addEntry(getRetryRound(order), orderId, orders.getIndex(order));
+            synchronized (deferredTriggers) {
+                deferredTriggers.addEntry(getRetryRound(order), orderId, orders.getIndex(order));
+            }
             market.deferredOrderCount++;
         }
     }
 
     private void unindexTrigger(long order, Market market) {
-        market.shard.untriggeredOrderCount--;
-        untriggeredRemainderCount -= Long.signum(OrderRecord.FILLED_LOTS.get(order));
+        markets.untriggeredOrderCount.addAmount(-1);
+        untriggeredRemainderCount.addAmount(-Long.signum(OrderRecord.FILLED_LOTS.get(order)));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             getTriggers(order, market).removeEntry(getTriggerKey(order), orderId);
         } else {
-            deferredTriggers.removeEntry(getRetryRound(order), orderId);
+            synchronized (deferredTriggers) {
+                deferredTriggers.removeEntry(getRetryRound(order), orderId);
+            }
             market.deferredOrderCount--;
         }
     }
@@ -434,6 +454,7 @@ public final class OpenOrders {
             int firstIndex = PositionRecord.FIRST_REDUCE_ONLY.get(sideBlock);
             OrderExtensionRecord.NEXT_REDUCE_ONLY.set(knownOrders.claimExtension(order), firstIndex);
             PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, orders.getIndex(order));
+            AccountRecord.REDUCE_ONLY_COUNT.add(getAccount(order), 1);
         } else {
             addOpenLots(order, OrderRecord.getRemainingLots(order));
         }
@@ -480,20 +501,14 @@ public final class OpenOrders {
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)) {
             ownedOrders.removeOrder(order, isIndexed);
         }
-        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
-            OrderRecord.setStatus(order, status);
-
-            OrderRecord.CLOSE_CAUSE.set(order, closeCause);
-            if (!isIndexed) {
-                knownOrders.indexOrder(order);
-            }
-            knownOrders.retainClosedOrder(order);
-            return;
+        OrderRecord.setStatus(order, status);
+        OrderRecord.CLOSE_CAUSE.set(order, closeCause);
+        WindowWorker worker = accounts.findWorker();
+        if (worker == null) {
+            knownOrders.releaseClosedOrder(order, isIndexed);
+        } else {
+            worker.deferRelease(order, isIndexed);
         }
-        if (isIndexed) {
-            orderById.removeRecord(order);
-        }
-        knownOrders.freeOrder(order);
     }
 
     /** Voids one side of a position in O(log n), and returns the number of orders that were not voided yet. */
@@ -553,13 +568,14 @@ public final class OpenOrders {
     /** Reduces the sums and the reduce-only list of a side to the orders that {@code stops} counts as active. */
     private void retainStops(long position, int side, long stops) {
         long sideBlock = PositionRecord.getSideBlock(position, side);
-        long order = StopSideRecord.ACTIVE_COUNT.get(stops) == 0 ? NO_RECORD : findFirstReduceOnly(position, side);
+        long order = findFirstReduceOnly(position, side);
         PositionRecord.ACTIVE_ORDER_COUNT.set(sideBlock, StopSideRecord.ACTIVE_COUNT.get(stops));
         PositionRecord.OPEN_LOTS.set(sideBlock, StopSideRecord.OPEN_LOTS.get(stops));
         PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, NO_INDEX);
         while (order != NO_RECORD) {
             long nextOrder = findNextReduceOnly(order);
-            if (stopSides.findSideOf(order) != NO_RECORD) {
+            AccountRecord.REDUCE_ONLY_COUNT.add(getAccount(order), -1);
+            if (StopSideRecord.ACTIVE_COUNT.get(stops) != 0 && stopSides.findSideOf(order) != NO_RECORD) {
                 addToPosition(order);
             }
             order = nextOrder;
@@ -590,7 +606,9 @@ public final class OpenOrders {
             releaseTrigger(order, market);
         }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
-            orderByExpiry.removeEntry(getExpiryMs(order), OrderRecord.ORDER_ID.get(order));
+            synchronized (orderByExpiry) {
+                orderByExpiry.removeEntry(getExpiryMs(order), OrderRecord.ORDER_ID.get(order));
+            }
         }
         long sideBlock = getSideBlock(order);
         boolean isVoided = isVoided(order);
@@ -599,9 +617,9 @@ public final class OpenOrders {
             stopSides.removeOrder(order, stops, isVoided);
         }
         PositionRecord.ORDERS.removeRecord(ordersAddress, sideBlock, order);
-        market.shard.sideSeekIndex.removeRecord(sideBlock, order);
+        sideSeekIndex.removeRecord(sideBlock, order);
         AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), -1);
-        market.shard.openOrderCount--;
+        markets.openOrderCount.addAmount(-1);
         if (isVoided) {
             endMassCancelIfDone(getPosition(order), OrderRecord.getSide(order));
         } else {
@@ -620,6 +638,7 @@ public final class OpenOrders {
     }
 
     private void unlinkReduceOnly(long order) {
+        AccountRecord.REDUCE_ONLY_COUNT.add(getAccount(order), -1);
         int nextIndex = OrderExtensionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getExtension(order));
         long predecessor = findFirstReduceOnly(getPosition(order), OrderRecord.getSide(order));
         if (predecessor == order) {

@@ -93,7 +93,7 @@ public final class StopSides {
     }
 
     /** Returns the record that counts the order from now on. */
-    long addOrder(long order, long position) {
+    synchronized long addOrder(long order, long position) {
         long stops = claimSide(computeKey(position, OrderRecord.getSide(order)));
         StopSideRecord.ORDER_COUNT.add(stops, 1);
         ordersBySide.addEntry(
@@ -103,7 +103,7 @@ public final class StopSides {
     }
 
     /** Must precede the removal of a stop from the list of its side. */
-    void removeOrder(long order, long stops, boolean isVoided) {
+    synchronized void removeOrder(long order, long stops, boolean isVoided) {
         OrderExtensionRecord.STOP_SIDE.set(knownOrders.getExtension(order), NO_INDEX);
         StopSideRecord.ORDER_COUNT.add(stops, -1);
         ordersBySide.removeEntry(StopSideRecord.KEY.get(stops), OrderRecord.ORDER_ID.get(order));

@@ -49,8 +49,10 @@ public final class EngineAgent implements Agent {
     private final Counter skippedSnapshots;
     private final Gauge stateBytes;
     private final Gauge restingOrders;
+    private final Gauge parallelCommands;
     private @Nullable StateMachine machine;
     private volatile @Nullable Engine sharedEngine;
+    private int threadCount = 1;
     private long executedIndex;
     private long nextGaugeUpdateNs;
     private boolean areGaugesStale;
@@ -67,7 +69,14 @@ public final class EngineAgent implements Agent {
         skippedSnapshots = metrics.createCounter("skipped_snapshots", "Epochs that ended during the last snapshot");
         stateBytes = metrics.createGauge("state_bytes", "Size of the engine's live records and indexes");
         restingOrders = metrics.createGauge("resting_orders", "Orders that rest in all books");
+        parallelCommands = metrics.createGauge(
+                "parallel_commands", "Commands that the loaded engine has executed on several threads");
         nextGaugeUpdateNs = clock.nanoTime();
+    }
+
+    /** Sets {@link Engine#setThreadCount} for the engines that it loads. It must precede the start of the agent. */
+    public void setThreadCount(int threadCount) {
+        this.threadCount = threadCount;
     }
 
     @Override
@@ -245,6 +254,7 @@ public final class EngineAgent implements Agent {
             areGaugesStale = false;
             stateBytes.setValue(machine.getEngine().getStateBytes());
             restingOrders.setValue(machine.getEngine().getRestingOrderCount());
+            parallelCommands.setValue(machine.getEngine().getWindowStatistics().getParallelCount());
         }
     }
 
@@ -254,6 +264,9 @@ public final class EngineAgent implements Agent {
             machine.close();
         }
         machine = replacement;
+        if (replacement != null) {
+            replacement.getEngine().setThreadCount(threadCount);
+        }
     }
 
     @Override

@@ -2,6 +2,9 @@ package com.lucerna.exchange.operator.settings;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.transport.Processors;
+
 /**
  * The tunable settings of an operator: the {@code [operator]} table of {@code settings.toml}.
  *
@@ -20,6 +23,7 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param handoffTimeoutMs the time from SEAL to ABORT, beyond its lag at SEAL, if the new cluster does not report
  * @param handoffMaxLagMs the highest lag of the new cluster at which the old one logs SEAL
  * @param maxStateBytes the memory of the engine's state at which new orders are refused; 0 derives it from the machine
+ * @param engineThreadCount the threads that execute a long backlog; 0 derives it from the machine
  */
 public record OperatorSettings(
         int pipelineSlotCount,
@@ -36,18 +40,19 @@ public record OperatorSettings(
         int outvoteRetryMs,
         int handoffTimeoutMs,
         int handoffMaxLagMs,
-        long maxStateBytes) {
+        long maxStateBytes,
+        int engineThreadCount) {
     /** Leaves time for a failover after an abort, within the gap of 1 s that an upgrade may cause. */
     public static final int MAX_HANDOFF_TIMEOUT_MS = 500;
 
     public static final OperatorSettings DEFAULT = new OperatorSettings(
             8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000, 3000, 60_000, 250,
-            250, 0);
+            250, 0, 0);
 
     /** The default timeouts with small buffers, for many operators in one process. */
     public static final OperatorSettings SMALL = new OperatorSettings(
             256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 32 << 10, 5000, 3000, 10_000, 250,
-            250, 1L << 32);
+            250, 1L << 32, 1);
 
     public OperatorSettings {
         checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64, 1 << 20);
@@ -64,9 +69,17 @@ public record OperatorSettings(
         checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);
         checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, MAX_HANDOFF_TIMEOUT_MS);
         checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
+        checkRange("engine_thread_count", engineThreadCount, 0, Engine.MAX_THREAD_COUNT);
         if (maxStateBytes != 0) {
             checkRange("max_state_bytes", maxStateBytes, 1 << 20, 1L << 50);
         }
+    }
+
+    /** Returns {@link #engineThreadCount}, or for 0 half of the processors, from 4 to 8. Fewer threads are no faster than one. */
+    public int selectEngineThreadCount() {
+        return engineThreadCount != 0
+                ? engineThreadCount
+                : Processors.COUNT < 8 ? 1 : Math.min(8, Processors.COUNT / 2);
     }
 
     private static void checkPowerOfTwo(String name, int value, int minimum, int maximum) {

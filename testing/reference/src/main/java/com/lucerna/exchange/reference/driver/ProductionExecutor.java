@@ -25,14 +25,10 @@ public final class ProductionExecutor implements BatchExecutor {
         Engines.reduceCapacity();
     }
 
-    /** Successive restores cycle through the shard counts up to this. */
-    private static final int MAX_SHARD_COUNT = 3;
-
     private final SignatureVerifier verifier;
     private final OutputBuffer output = new OutputBuffer(1024);
     private final MutableDirectBuffer scratch = new ExpandableArrayBuffer();
     private Engine engine;
-    private int restoreCount;
 
     public ProductionExecutor(Genesis genesis, SignatureVerifier verifier) {
         this.verifier = verifier;
@@ -80,8 +76,7 @@ public final class ProductionExecutor implements BatchExecutor {
     public List<byte[]> restoreFromSnapshot(int threadCount) {
         List<byte[]> chunks = encodeChunks(engine.freeze());
         try (ScheduledExecutorService threads = Executors.newScheduledThreadPool(threadCount);
-                EngineRestorer restorer = Engines.startRestore(
-                        verifier, engine.getRulesVersion(), 1 + restoreCount++ % MAX_SHARD_COUNT)) {
+                EngineRestorer restorer = Engines.startRestore(verifier, engine.getRulesVersion())) {
             for (int count = 0; count < threadCount; count++) {
                 var _ = threads.scheduleWithFixedDelay(restorer::maintainMemory, 0, 1, TimeUnit.NANOSECONDS);
             }

@@ -14,6 +14,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.WindowWorker;
 import com.lucerna.exchange.protocol.sbe.MarginReason;
 
 /**
@@ -91,6 +92,10 @@ public final class IsolatedMargin {
     /** Must follow each command. */
     public void releaseChangedAccounts() {
         if (settings.isEmpty()) {
+            return;
+        }
+        WindowWorker worker = accounts.findWorker();
+        if (worker != null && !worker.isExclusive()) {
             return;
         }
         for (int isolatedId; (isolatedId = settings.changedIds.findIdFrom(0)) != IdSet.NO_ID; ) {

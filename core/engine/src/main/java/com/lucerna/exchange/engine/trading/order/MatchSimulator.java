@@ -93,7 +93,6 @@ final class MatchSimulator {
 
     private boolean simulateUntilMargin(OrderRequest request, long takerPosition, Market market, int maxFilledLots) {
         BookSide book = market.getBook(Sides.getOpposite(request.getSide()));
-        int stepLimit = budget.getStepLimit(request.accountId);
         beginSimulation(request, takerPosition);
         long maker = book.isReachedBy(request.priceTicks) ? book.findFirstOrder(book.getBestLevelId()) : NO_RECORD;
         for (; ; maker = book.findNextOrder(maker)) {
@@ -101,7 +100,7 @@ final class MatchSimulator {
             if (maker == NO_RECORD || book.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), request.priceTicks)) {
                 break;
             }
-            if (stepCount >= stepLimit) {
+            if (!budget.allowsStep(request.accountId, stepCount)) {
                 return false;
             }
             OrderReason stopReason = simulateStep(request, maker, market);
@@ -110,7 +109,7 @@ final class MatchSimulator {
             }
         }
         return state.getRules().checksFillsOnEntry()
-                && stepCount <= stepLimit
+                && budget.allowsStep(request.accountId, stepCount - 1)
                 && OrderRecord.canRest(request.attributes)
                 && !restingCheck.passesAnyFill(
                         takerPosition,
@@ -129,9 +128,7 @@ final class MatchSimulator {
         long totalLots = 0;
         makerCount = 0;
         long maker = book.findFirstOrder(book.getBestLevelId());
-        for (int stepsLeft = budget.getStepLimit(request.accountId);
-                stepsLeft > 0 && totalLots < neededLots;
-                stepsLeft--) {
+        for (int count = 0; totalLots < neededLots && budget.allowsStep(request.accountId, count); count++) {
             boolean isLapsed = maker != NO_RECORD && !state.openOrders.canTrade(maker, nowMs);
             if (isLapsed && state.getRules().skipsLapsedMakers()) {
                 maker = book.getLiveOrders().findLiveOrderAfter(maker, state.openOrders, nowMs);
@@ -152,8 +149,8 @@ final class MatchSimulator {
     private boolean simulateSteps(OrderRequest request, long takerPosition, Market market) {
         beginSimulation(request, takerPosition);
         OrderReason stopReason = null;
-        int stepLimit = budget.getStepLimit(request.accountId);
-        for (int i = 0; i < makerCount && stopReason == null && stepCount < stepLimit; i++) {
+
+        for (int i = 0; i < makerCount && stopReason == null && budget.allowsStep(request.accountId, stepCount); i++) {
             stopReason = simulateStep(request, makers[i], market);
         }
         return stopReason == OrderReason.TRADED;

@@ -198,13 +198,13 @@ public final class Matcher {
 
     /** Returns the reason for which the order closes, or null if it has lots left and reaches no more orders. */
     private @Nullable OrderReason takeSteps(long order, Market market, BookSide oppositeBook) {
-        int stepLimit = budget.getStepLimit(OrderRecord.ACCOUNT_ID.get(order));
+        int accountId = OrderRecord.ACCOUNT_ID.get(order);
         long nowMs = RuleClocks.getLatestMs(global);
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
             if (!openOrders.canTrade(maker, nowMs) && state.getRules().skipsLapsedMakers()) {
                 if (openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state))
-                        && (lapsedCount < stepLimit
+                        && (budget.allowsStep(accountId, lapsedCount)
                                 || (OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order))
                                         && budget.claimExtraRemoval()))) {
                     lapsedCount++;
@@ -219,7 +219,7 @@ public final class Matcher {
                     return OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order)) ? OrderReason.MATCH_LIMIT : null;
                 }
             }
-            if (stepCount == stepLimit) {
+            if (!budget.allowsStep(accountId, stepCount)) {
                 return OrderReason.MATCH_LIMIT;
             }
             stepCount++;
@@ -232,6 +232,8 @@ public final class Matcher {
     }
 
     private @Nullable OrderReason takeStep(long taker, long maker, Market market) {
+        // In a parallel window this waits until no earlier command can read the maker's position.
+        openOrders.getAccount(maker);
         if (openOrders.isVoidedOrExpired(maker, RuleClocks.getLatestMs(global))) {
             remover.removeVoidedOrExpired(maker, market);
             return null;

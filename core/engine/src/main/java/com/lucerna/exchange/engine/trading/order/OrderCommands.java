@@ -21,6 +21,7 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.WindowWorker;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
@@ -118,7 +119,9 @@ public final class OrderCommands {
             if (clientOrderId == NO_RECORD) {
                 return ResultCode.INVALID_CLIENT_ORDER_ID;
             }
-            long knownOrder = knownOrders.findByClientId(accountId, clientOrderId);
+            // A parallel window admits no duplicate.
+            long knownOrder =
+                    accounts.findWorker() == null ? knownOrders.findByClientId(accountId, clientOrderId) : NO_RECORD;
             if (knownOrder != NO_RECORD) {
                 return describeDuplicate(message, accountId, knownOrder);
             }
@@ -202,11 +205,6 @@ public final class OrderCommands {
                 >= (canReduce
                         ? EngineLimits.REDUCING_CLOSED_WEB_ORDER_LIMIT
                         : EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT);
-    }
-
-    static int getMaxOpenOrders(long account) {
-        int storedLimit = AccountRecord.MAX_OPEN_ORDERS.get(account);
-        return storedLimit == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : storedLimit;
     }
 
     private ResultCode checkAndAdmitOrder(
@@ -325,8 +323,11 @@ public final class OrderCommands {
     }
 
     private long findChangeableOrder(int accountId, long message) {
-        long order = findKnownOrder(knownOrders, input, accountId, message);
+        WindowWorker worker = accounts.findWorker();
+        long order =
+                worker == null ? findKnownOrder(knownOrders, input, accountId, message) : worker.findSelectedOrder();
         boolean isChangeable = order != NO_RECORD
+                && knownOrders.getHolderId(order) == accountId
                 && OrderRecord.isOpen(order)
                 && !openOrders.isVoidedOrExpired(order, RuleClocks.getEarliestMs(global));
         return isChangeable ? order : NO_RECORD;
@@ -364,13 +365,14 @@ public final class OrderCommands {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
-        int maxOpenOrders = getMaxOpenOrders(account);
+        int maxOpenOrders = AccountRecord.getMaxOpenOrders(account);
         boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account) >= maxOpenOrders
                 || markets.countOpenOrders() >= EngineLimits.MAX_OPEN_ORDERS;
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
                 || knownOrders.isFull()
                 || ((attributes & OrderRecord.FROM_WEB_API) != 0
-                        && knownOrders.isFullOfWebOrders(holderId, getMaxOpenOrders(accounts.getAccount(holderId))))
+                        && knownOrders.isFullOfWebOrders(
+                                holderId, AccountRecord.getMaxOpenOrders(accounts.getAccount(holderId))))
                 || counters.getFeeCash() > EngineLimits.BALANCE_LIMIT;
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }

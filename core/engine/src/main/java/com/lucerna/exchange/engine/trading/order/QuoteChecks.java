@@ -139,7 +139,7 @@ final class QuoteChecks {
     /** One side can grow before the other shrinks, so the shared tables must have room for a whole ladder. */
     private boolean exceedsLimit(long account, long position, long group, int addedCount) {
         int maxOrderCount = Math.min(
-                OrderCommands.getMaxOpenOrders(account),
+                AccountRecord.getMaxOpenOrders(account),
                 state.hasMemoryPressure ? EngineLimits.RESERVED_OPEN_ORDERS : Integer.MAX_VALUE);
         return (addedCount > 0 && AccountRecord.OPEN_ORDER_COUNT.get(account) + addedCount > maxOrderCount)
                 || state.knownOrders.table.getRecordCount() > EngineLimits.MAX_OPEN_ORDERS - 2 * QuoteLimits.MAX_LEVELS

@@ -1,10 +1,11 @@
 package com.lucerna.exchange.engine.trading.order;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.WindowWorker;
 
 /** Bounds the match steps, and so the time and the output, of one batch. Short orders are free and always allowed. */
 public final class StepBudget {
-    static final int MAX_ORDER_STEPS = 512;
+    public static final int MAX_ORDER_STEPS = 512;
     private static final int FREE_ORDER_STEPS = 16;
     private static final int ACCOUNT_STEPS = 2_048;
     private static final int BATCH_STEPS = 16_384;
@@ -14,6 +15,8 @@ public final class StepBudget {
 
     private static final int BATCH_QUOTE_REMOVALS = 32_768;
 
+    private static final int NO_ACCOUNT = -1;
+
     private final ExchangeState state;
     // The charged orders of the batch.
     private final int[] accountIds = new int[BATCH_STEPS / FREE_ORDER_STEPS];
@@ -22,6 +25,13 @@ public final class StepBudget {
     private int totalStepCount;
     private int extraRemovalCount;
     private int quoteRemovalCount;
+    // The last result of sumSteps, which holds until the next charge.
+    private int summedAccountId = NO_ACCOUNT;
+    private int summedStepCount;
+    /** The instance that has the charges: this one, or the one that all workers of parallel windows use in turn. */
+    private StepBudget charges = this;
+    /** Identifies the batch of a window that the charges belong to. */
+    private long batchNumber;
 
     public StepBudget(ExchangeState state) {
         this.state = state;
@@ -32,6 +42,25 @@ public final class StepBudget {
         totalStepCount = 0;
         extraRemovalCount = 0;
         quoteRemovalCount = 0;
+        summedAccountId = NO_ACCOUNT;
+    }
+
+    /** Makes this the budget of a worker. */
+    public void shareCharges(StepBudget sharedBudget) {
+        charges = sharedBudget;
+    }
+
+    /** Only long orders get here, so only they wait for the earlier commands of a window. */
+    private StepBudget claimCharges() {
+        WindowWorker worker = state.accounts.findWorker();
+        if (worker != null) {
+            long number = worker.awaitStepBudget();
+            if (charges.batchNumber != number) {
+                charges.batchNumber = number;
+                charges.resetBudget();
+            }
+        }
+        return charges;
     }
 
     /** Returns whether an order may remove one more lapsed order beyond its step limit, and counts that removal. */
@@ -51,33 +80,45 @@ public final class StepBudget {
         if (count <= FREE_ORDER_STEPS) {
             return true;
         }
-        boolean hasBudget = quoteRemovalCount < BATCH_QUOTE_REMOVALS;
-        quoteRemovalCount += hasBudget ? count : 0;
+        StepBudget batch = claimCharges();
+        boolean hasBudget = batch.quoteRemovalCount < BATCH_QUOTE_REMOVALS;
+        batch.quoteRemovalCount += hasBudget ? count : 0;
         return hasBudget;
     }
 
-    /** Returns the most steps that the account's next order may take. */
-    int getStepLimit(int accountId) {
-        return totalStepCount < ACCOUNT_STEPS || (totalStepCount < BATCH_STEPS && sumSteps(accountId) < ACCOUNT_STEPS)
-                ? MAX_ORDER_STEPS
-                : FREE_ORDER_STEPS;
+    /** Returns whether the account's order may take another step after {@code stepCount}. */
+    boolean allowsStep(int accountId, int stepCount) {
+        return stepCount < FREE_ORDER_STEPS
+                || (stepCount < MAX_ORDER_STEPS && claimCharges().hasBudget(accountId));
     }
 
     void chargeOrder(int accountId, int stepCount) {
-        if (stepCount > FREE_ORDER_STEPS
-                && totalStepCount < BATCH_STEPS
-                && state.getRules().chargesStepsByAccount()) {
+        if (stepCount > FREE_ORDER_STEPS && state.getRules().chargesStepsByAccount()) {
+            claimCharges().addCharge(accountId, stepCount);
+        }
+    }
+
+    private boolean hasBudget(int accountId) {
+        return totalStepCount < ACCOUNT_STEPS || (totalStepCount < BATCH_STEPS && sumSteps(accountId) < ACCOUNT_STEPS);
+    }
+
+    private void addCharge(int accountId, int stepCount) {
+        if (totalStepCount < BATCH_STEPS) {
             accountIds[orderCount] = accountId;
             stepCounts[orderCount++] = stepCount;
             totalStepCount += stepCount;
+            summedAccountId = NO_ACCOUNT;
         }
     }
 
     private int sumSteps(int accountId) {
-        int sum = 0;
-        for (int i = 0; i < orderCount; i++) {
-            sum += accountIds[i] == accountId ? stepCounts[i] : 0;
+        if (accountId != summedAccountId) {
+            summedAccountId = accountId;
+            summedStepCount = 0;
+            for (int i = 0; i < orderCount; i++) {
+                summedStepCount += accountIds[i] == accountId ? stepCounts[i] : 0;
+            }
         }
-        return sum;
+        return summedStepCount;
     }
 }

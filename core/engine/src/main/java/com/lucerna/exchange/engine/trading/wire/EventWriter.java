@@ -71,7 +71,7 @@ public final class EventWriter {
     private final ExchangeState state;
     private final ExecutionCounters counters;
     private final long global;
-    private final long accountsAddress;
+    private final AccountState accounts;
     private final long bufferAddress;
     private final long flushAddress;
     private final UnsafeBuffer buffer;
@@ -99,7 +99,7 @@ public final class EventWriter {
         global = state.global;
         accountTable = state.accounts.table;
         settings = state.marginSettings;
-        accountsAddress = accountTable.getAddress();
+        accounts = state.accounts;
         bufferAddress = state.store.createRegion("output buffer", BUFFER_BYTES).appendBytes(BUFFER_BYTES);
         flushAddress = bufferAddress + FLUSH_THRESHOLD_BYTES;
         endAddress = bufferAddress;
@@ -118,6 +118,11 @@ public final class EventWriter {
                     - Messages.HEADER_BYTES;
             resultHeader = UnsafeApi.getInt(bufferAddress);
         }
+    }
+
+    /** Returns the length that the output will have after a flush, if no message needs a downgrade. */
+    public int getOutputLength() {
+        return output.getLength() + (int) (endAddress - bufferAddress);
     }
 
     /** Passes the buffered records to the output. It must end each batch. */
@@ -195,14 +200,14 @@ public final class EventWriter {
     /** Also records the event's time in the order, for queries. */
     public void emitOrderEvent(long order, int status, OrderReason reason) {
         if (reason != OrderReason.PLACED) {
-            state.lastOrderEvents.recordUpdate(order, status);
+            state.lastOrderEvents.recordUpdate(order, status, GlobalRecord.TIME_MS.get(global));
         }
         long extension = state.knownOrders.getExtension(order);
         int accountId = settings.recordChange(OrderRecord.ACCOUNT_ID.get(order));
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
         int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
-        long sequence = takeAccountSequence(AccountState.getAccount(accountsAddress, accountId));
+        long sequence = takeAccountSequence(accounts.getAccount(accountId));
         long block = appendMessage(
                 ORDER_EVENT_HEADER,
                 OrderEventEncoder.BLOCK_LENGTH + 1 + idLength,
@@ -242,9 +247,10 @@ public final class EventWriter {
 
     public void emitFillEvent(
             Trade trade, long position, int side, FillKind kind, long orderId, long fee, long realizedPnl) {
+
         int accountId = settings.recordChange(PositionRecord.ACCOUNT_ID.get(position));
         boolean hasSettings = settings.hasSettings(accountId);
-        long account = AccountState.getAccount(accountsAddress, accountId);
+        long account = accounts.getAccount(accountId);
         long sequence = takeAccountSequence(account);
         long block = appendMessage(
                 hasSettings ? FILL_EVENT_HEADER : SHORT_FILL_HEADER,

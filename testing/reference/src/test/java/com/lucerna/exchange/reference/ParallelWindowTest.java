@@ -1,0 +1,72 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.WindowStatistics;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import com.lucerna.exchange.reference.model.ReferenceEngine;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Parallel windows against the reference engine. The system properties {@code firstSeed} and {@code seedCount} select other seeds. */
+final class ParallelWindowTest {
+    private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("seedCount", 12);
+
+    @Test
+    void denseHistoriesMatchTheReference() {
+        long parallelCount = 0;
+        long orderedCount = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+            // The serial production engine is fast enough for long histories, and other tests compare it with the
+            // reference.
+            boolean usesReference = seed % 3 == 0;
+            try (var checker = new WindowChecker(
+                    usesReference
+                            ? createReference()
+                            : new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER),
+                    seed,
+                    150)) {
+                new WindowHistory(seed, checker).runBatches(usesReference ? 200 : 1_000);
+                checker.checkBatches();
+                parallelCount += checker.sumStatistics(WindowStatistics::getParallelCount);
+                orderedCount += checker.sumStatistics(WindowStatistics::getOrderedCount);
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed=" + seed + " failed", failure);
+            }
+        }
+
+        assertThat(orderedCount).isGreaterThan(SEED_COUNT * 1_000);
+        assertThat(parallelCount - orderedCount).isGreaterThan(SEED_COUNT * 1_000);
+    }
+
+    /** These have every kind of input, malformed bytes, clock steps, outages and changes of the rules version. */
+    @Test
+    void generalHistoriesMatchTheReference() {
+        long parallelCount = 0;
+        for (long index = FIRST_SEED; index < FIRST_SEED + 2 * SEED_COUNT; index++) {
+            long seed = index
+                    + List.of(
+                                    RandomHistory.MAKER_SEED_OFFSET,
+                                    RandomHistory.OWNER_SEED_OFFSET,
+                                    RandomHistory.MARGIN_SEED_OFFSET)
+                            .get((int) (index % 3));
+            try (var checker = new WindowChecker(createReference(), seed, 40)) {
+                new RandomHistory(seed, checker, new HashSet<>()).runBatches(400);
+                checker.checkBatches();
+                parallelCount += checker.sumStatistics(WindowStatistics::getParallelCount);
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed=" + seed + " failed", failure);
+            }
+        }
+
+        assertThat(parallelCount).isPositive();
+    }
+
+    private static BatchExecutor createReference() {
+        return new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+    }
+}

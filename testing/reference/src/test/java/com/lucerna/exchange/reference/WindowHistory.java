@@ -1,0 +1,268 @@
+package com.lucerna.exchange.reference;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.DisconnectScope;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.Inputs;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.QuoteMessages;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A seeded history most of whose batches can run in parallel windows. Its accounts range from far below to far above the margin that
+ * certifies them, and they trade with each other in all markets.
+ */
+final class WindowHistory {
+    private static final int FIRST_ACCOUNT_ID = 2;
+    private static final long START_TICKS = 1_000;
+    private static final int RECENT_ORDER_COUNT = 24;
+
+    /** An order that an account has placed. It may have closed. */
+    private record KnownOrder(long orderId, String clientOrderId, int marketId, Side side) {}
+
+    private final Draws draws;
+    private final ExchangeDriver driver;
+    private final int accountCount;
+    private final int marketCount;
+    /** The share of the commands that end a window. */
+    private final double serialProbability;
+
+    private final double takerProbability;
+    private final double reduceOnlyProbability;
+    private final double quoteProbability;
+    private final double settingProbability;
+    private final int maxLots;
+    private final Map<Integer, Long> marksTicks = new TreeMap<>();
+    private final Map<Integer, List<KnownOrder>> ordersByAccountId = new HashMap<>();
+
+    private long lastOrderId;
+    private int clientOrderCount;
+
+    WindowHistory(long seed, BatchExecutor executor) {
+        draws = new Draws(seed);
+        driver = new ExchangeDriver(executor);
+        accountCount = draws.pickOne(4, 12, 40);
+        marketCount = draws.pickOne(2, 5, 9);
+        serialProbability = draws.pickOne(0.0, 0.002, 0.01);
+        takerProbability = draws.pickOne(0.05, 0.2, 0.5);
+        reduceOnlyProbability = draws.pickOne(0.0, 0.02, 0.1);
+        quoteProbability = draws.pickOne(0.0, 0.05, 0.3);
+        settingProbability = draws.pickOne(0.0, 0.3);
+        maxLots = draws.pickOne(3, 20, 20);
+    }
+
+    void runBatches(int batchCount) {
+        setUpExchange();
+        for (int index = 0; index < batchCount; index++) {
+            driver.setTimeMs(driver.getTimeMs() + draws.pickOne(0, 0, 1, 5, 40));
+            List<EncodedMessage> inputs = new ArrayList<>();
+            for (int count = draws.pickOne(0, 1, 3, 8, 20); count > 0; count--) {
+                if (draws.drawChance(0.1)) {
+                    inputs.add(Inputs.encodeSource(draws.drawInt(0, 3)));
+                }
+                int accountId = FIRST_ACCOUNT_ID + draws.drawInt(0, accountCount - 1);
+                inputs.add(driver.encodeNextRequests(
+                        accountId,
+                        Stream.generate(() -> drawCommand(accountId))
+                                .limit(draws.pickOne(1, 1, 2, 6))
+                                .toList()));
+            }
+            driver.executeInputs(inputs.toArray(EncodedMessage[]::new));
+            recordOrders(driver.takeOutputs());
+            if (draws.drawChance(0.003)) {
+                addSweeps();
+            }
+        }
+    }
+
+    private void setUpExchange() {
+        for (int marketId = 1; marketId <= marketCount; marketId++) {
+            var market = new MarketParameters(marketId);
+            market.makerFeePpm = draws.pickOne(-100, 0, 200);
+            market.takerFeePpm = draws.pickOne(100, 500, 5_000);
+            market.priceBandPpm = draws.pickOne(30_000, 100_000);
+            market.maxPositionLots = draws.pickOne(400, 100_000);
+            market.maxOrderLots = market.maxPositionLots;
+            market.fundingIntervalMs = draws.pickOne(0, 0, 60_000);
+            market.tiers = draws.drawChance(0.5)
+                    ? List.of(new MarketParameters.Tier(0, draws.pickOne(20_000, 100_000)))
+                    : List.of(new MarketParameters.Tier(0, 50_000), new MarketParameters.Tier(500_000_000, 200_000));
+            driver.administerExchange(market.encodeCommand());
+            marksTicks.put(marketId, START_TICKS);
+        }
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, 1_000_000_000_000L);
+        for (int accountId = FIRST_ACCOUNT_ID; accountId < FIRST_ACCOUNT_ID + accountCount; accountId++) {
+            // A lot is worth 10^7.
+            driver.createTrader(accountId, accountId < FIRST_ACCOUNT_ID + 2 ? 1L << 45 : 1L << draws.drawInt(25, 38));
+            driver.administerExchange(Commands.encodeSetAccount(accountId, draws.pickOne(0, 0, 0, 60), 0));
+            ordersByAccountId.put(accountId, new ArrayList<>());
+            if (accountId > FIRST_ACCOUNT_ID && draws.drawChance(settingProbability)) {
+                driver.sendCommand(accountId, Commands.encodeLeverage(drawMarketId(), draws.drawInt(1, 10)));
+                driver.sendCommand(
+                        accountId,
+                        Commands.encodeMarginMode(
+                                drawMarketId(),
+                                draws.pickOne(MarginMode.CROSS, MarginMode.ISOLATED, MarginMode.ISOLATED)));
+            }
+            if (draws.drawChance(0.3)) {
+                driver.sendCommand(accountId, QuoteMessages.encodeDisconnectScope(DisconnectScope.SESSION, false));
+            }
+            if (quoteProbability > 0 && draws.drawChance(0.3)) {
+                long maxNotional = 1L << draws.drawInt(31, 44);
+                driver.sendCommand(
+                        accountId,
+                        QuoteMessages.encodeProtection(
+                                0, draws.pickOne(50, 5_000), 100, maxNotional, draws.pickOne(0L, maxNotional / 2)));
+            }
+        }
+        driver.sendCommand(FIRST_ACCOUNT_ID, Commands.encodePriceReport(marksTicks));
+    }
+
+    /** Orders of over 16 steps in several markets of one batch, which spend the account's step budget. */
+    private void addSweeps() {
+        List<EncodedMessage> sweeps = new ArrayList<>();
+        for (int index = 0; index < 7; index++) {
+            int marketId = drawMarketId();
+            var maker = new OrderRequest(marketId, Side.SELL, 1, marksTicks.get(marketId) + 1);
+            for (int part = 0; part < 2; part++) {
+                driver.executeInputs(
+                        driver.encodeNextRequests(FIRST_ACCOUNT_ID, Collections.nCopies(190, maker.encodeCommand())));
+            }
+            // The account's own orders are removed, one in each step, so that no position limit applies.
+            var taker = new OrderRequest(marketId, Side.BUY, 200, marksTicks.get(marketId) + 1);
+            taker.timeInForce = TimeInForce.IOC;
+            sweeps.add(taker.encodeCommand());
+        }
+        driver.executeInputs(driver.encodeNextRequests(FIRST_ACCOUNT_ID, sweeps));
+        recordOrders(driver.takeOutputs());
+    }
+
+    private void recordOrders(List<Output> outputs) {
+        for (Output output : outputs) {
+            if (output.message().createDecoder() instanceof OrderEventDecoder event
+                    && event.reason() == OrderReason.PLACED) {
+                ordersByAccountId
+                        .get(output.key())
+                        .add(new KnownOrder(event.orderId(), event.clientOrderId(), event.marketId(), event.side()));
+                lastOrderId = Math.max(lastOrderId, event.orderId());
+            }
+        }
+    }
+
+    private EncodedMessage drawCommand(int accountId) {
+        if (draws.drawChance(serialProbability)) {
+            return drawSerialCommand();
+        }
+        if (draws.drawChance(quoteProbability)) {
+            return drawMassQuote();
+        }
+        if (draws.drawChance(0.01)) {
+            return Commands.encodeDeadManSwitch(
+                    draws.drawInt(0, marketCount), draws.pickOne(0, 60_000, 60_000, 60_000, 900));
+        }
+        List<KnownOrder> orders = ordersByAccountId.get(accountId);
+        if (orders.isEmpty() || draws.drawChance(0.55)) {
+            return drawOrder().encodeCommand();
+        }
+        KnownOrder order = orders.get(Math.max(0, orders.size() - draws.drawInt(1, RECENT_ORDER_COUNT)));
+        // Some ids are those of the present batch, of other accounts, or of no order.
+        long orderId = draws.drawChance(0.1) ? lastOrderId + draws.drawInt(-5, 20) : order.orderId();
+        boolean usesClientId = !order.clientOrderId().isEmpty() && draws.drawChance(0.5);
+        if (draws.drawChance(0.6)) {
+            return Commands.encodeCancel(usesClientId ? 0 : orderId, order.clientOrderId());
+        }
+        return Commands.encodeAmend(
+                usesClientId ? 0 : orderId,
+                order.clientOrderId(),
+                draws.drawInt(0, maxLots),
+                draws.drawChance(0.3) ? 0 : drawPriceTicks(order.marketId(), order.side()));
+    }
+
+    private EncodedMessage drawSerialCommand() {
+        int marketId = drawMarketId();
+        return switch (draws.drawInt(0, 5)) {
+            case 0 -> Commands.encodeMassCancel(draws.drawInt(0, marketCount), SideFilter.BOTH);
+            case 1 -> Commands.encodeWithdraw(1L << draws.drawInt(20, 36));
+            case 2 -> QuoteMessages.encodeProtection(0, 0, 0, 0, 0);
+            case 3 -> {
+                OrderRequest order = drawOrder();
+                order.clientOrderId = "id-" + draws.drawInt(0, clientOrderCount);
+                yield order.encodeCommand();
+            }
+            default -> {
+                marksTicks.merge(marketId, (long) draws.drawInt(-15, 15), Long::sum);
+                yield Commands.encodePriceReport(Map.of(marketId, marksTicks.get(marketId)));
+            }
+        };
+    }
+
+    private OrderRequest drawOrder() {
+        int marketId = drawMarketId();
+        Side side = draws.pickOne(Side.BUY, Side.SELL);
+        var order = new OrderRequest(
+                marketId,
+                side,
+                draws.drawInt(1, maxLots) * draws.pickOne(1, 1, 1, 1, 8),
+                drawPriceTicks(marketId, side));
+        order.timeInForce = draws.drawChance(0.8)
+                ? TimeInForce.GTC
+                : draws.pickOne(TimeInForce.IOC, TimeInForce.FOK, TimeInForce.GTD);
+        order.expireTimeMs = order.timeInForce != TimeInForce.GTD
+                ? 0
+                : driver.getTimeMs() + (draws.drawChance(0.05) ? 300 : 600_000);
+        order.isPostOnly = order.timeInForce == TimeInForce.GTC && draws.drawChance(0.5);
+        order.isMarket = order.timeInForce == TimeInForce.IOC && draws.drawChance(0.2);
+        order.isReduceOnly = draws.drawChance(reduceOnlyProbability);
+        order.selfTrade =
+                draws.pickOne(SelfTradeMode.CANCEL_MAKER, SelfTradeMode.CANCEL_TAKER, SelfTradeMode.CANCEL_BOTH);
+        order.clientOrderId = draws.drawChance(0.4) ? "id-" + ++clientOrderCount : "";
+        if (draws.drawChance(0.04)) {
+            order.triggerKind = draws.pickOne(TriggerKind.MARK_AT_OR_ABOVE, TriggerKind.MARK_AT_OR_BELOW);
+            order.triggerPriceTicks = marksTicks.get(marketId) + draws.drawInt(-20, 20);
+        }
+        return order;
+    }
+
+    private EncodedMessage drawMassQuote() {
+        int marketId = drawMarketId();
+        int markTicks = Math.toIntExact(marksTicks.get(marketId));
+        int distanceTicks = draws.drawInt(1, 6);
+        return QuoteMessages.encodeMassQuote(
+                marketId, 0, drawLevels(markTicks - distanceTicks, -1), drawLevels(markTicks + distanceTicks, 1));
+    }
+
+    private int[] drawLevels(int bestTicks, int direction) {
+        return IntStream.range(0, draws.pickOne(0, 1, 3, 3, 12))
+                .flatMap(level -> IntStream.of(bestTicks + direction * level, draws.drawInt(1, maxLots)))
+                .toArray();
+    }
+
+    private long drawPriceTicks(int marketId, Side side) {
+        int distanceTicks = draws.drawChance(takerProbability) ? -draws.drawInt(0, 25) : draws.drawInt(1, 25);
+        return marksTicks.get(marketId) + (side == Side.BUY ? -distanceTicks : distanceTicks);
+    }
+
+    private int drawMarketId() {
+        return draws.drawInt(1, marketCount);
+    }
+}
