@@ -135,7 +135,6 @@ public final class GatewayShard implements Agent {
             pollTimers(nowNs);
             orderWorkCount += sender.poll(nowNs) + output.flushAnswers();
         }
-        feeds.publishEvents(nowNs);
         feeds.flush();
         boolean isIdle = orderWorkCount == 0;
         workCount += orderWorkCount + feeds.getPublicFeeds().sendDueDepth(nowNs, isIdle) + output.flushEvents(isIdle);

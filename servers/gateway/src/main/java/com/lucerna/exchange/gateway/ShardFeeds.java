@@ -1,8 +1,5 @@
 package com.lucerna.exchange.gateway;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.FeedRelay;
@@ -16,18 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's feed sources, which are an operator and, for the public feeds, another gateway, and its own relay. */
 final class ShardFeeds {
-    /**
-     * Bounds the writes to one subscriber. An operator sends about once a millisecond, so its events normally pass each
-     * gateway without waiting (journal/market-data-tier.md).
-     */
-    private static final long MIN_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(800);
-
-    /** At a high rate, a feed waits longer for CPU time than for this interval, and larger writes save CPU time. */
-    private static final long HIGH_RATE_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(4_000);
-
-    private static final int HIGH_RATE_EVENTS_PER_MS = 300;
-    private static final long RATE_SAMPLE_INTERVAL_NS = MICROSECONDS.toNanos(250_000);
-
     /** Well below the queue at which a relay closes a link. */
     private static final long MAX_SINK_QUEUE_BYTES = 8 << 20;
 
@@ -37,10 +22,6 @@ final class ShardFeeds {
     private final Feeds operatorFeeds;
     private final @Nullable Feeds relayedFeeds;
     private final FeedRelay relay;
-    private long nextPublishNs;
-    private long publishIntervalNs = MIN_PUBLISH_INTERVAL_NS;
-    private long sampleStartNs;
-    private long sampleEventCount;
 
     ShardFeeds(
             Gateway gateway,
@@ -55,8 +36,6 @@ final class ShardFeeds {
                 new RelayNetwork(context.network(), gateway::deriveObserverKey),
                 context.clock(),
                 context.gate());
-        nextPublishNs = context.clock().nanoTime();
-        sampleStartNs = nextPublishNs;
         long maxSinkQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_SINK_QUEUE_BYTES);
         var options = new Feeds.Options(
                 isFeedShard ? FEED_SHARD_LINK_COUNT : 1,
@@ -93,26 +72,12 @@ final class ShardFeeds {
         return relayedFeeds == null ? operatorFeeds : relayedFeeds;
     }
 
-    void publishEvents(long nowNs) {
-        if (nowNs - nextPublishNs < 0) {
-            return;
-        }
+    /** Passes on the events that have arrived, and sends the requests to their sources. Operators pace the events. */
+    void flush() {
         int eventCount = operatorFeeds.publishBlocks() + (relayedFeeds == null ? 0 : relayedFeeds.publishBlocks());
         if (eventCount > 0) {
-            sampleEventCount += eventCount;
-            if (nowNs - sampleStartNs >= RATE_SAMPLE_INTERVAL_NS) {
-                long eventsPerMs = sampleEventCount / NANOSECONDS.toMillis(nowNs - sampleStartNs);
-                publishIntervalNs =
-                        eventsPerMs < HIGH_RATE_EVENTS_PER_MS ? MIN_PUBLISH_INTERVAL_NS : HIGH_RATE_PUBLISH_INTERVAL_NS;
-                sampleStartNs = nowNs;
-                sampleEventCount = 0;
-            }
-            nextPublishNs = nowNs + publishIntervalNs;
             relay.flushRecords();
         }
-    }
-
-    void flush() {
         operatorFeeds.flush();
         if (relayedFeeds != null) {
             relayedFeeds.flush();

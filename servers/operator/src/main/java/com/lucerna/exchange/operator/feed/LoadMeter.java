@@ -15,6 +15,7 @@ final class LoadMeter {
     private final IntConsumer shardConsumer = activeShardIds::set;
     private long requestCount;
     private long startNs;
+    private long requestsPerSecond;
 
     LoadMeter(long nowNs) {
         startNs = nowNs;
@@ -27,14 +28,19 @@ final class LoadMeter {
         return count;
     }
 
+    /** Returns the rate of the last whole interval. */
+    long getRequestsPerSecond() {
+        return requestsPerSecond;
+    }
+
     boolean isReportDue(long nowNs) {
         return nowNs - startNs >= INTERVAL_NS;
     }
 
     /** Ends the interval. */
     ClusterLoadEncoder encodeReport(ClusterLoadEncoder report, long nowNs) {
-        report.requestsPerSecond(requestCount * INTERVAL_NS / (nowNs - startNs))
-                .shardCount(activeShardIds.cardinality());
+        requestsPerSecond = requestCount * INTERVAL_NS / (nowNs - startNs);
+        report.requestsPerSecond(requestsPerSecond).shardCount(activeShardIds.cardinality());
         activeShardIds.clear();
         requestCount = 0;
         startNs = nowNs;

@@ -10,15 +10,18 @@ import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
+import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
@@ -36,7 +39,9 @@ import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,10 +60,11 @@ class FeedAgentTest {
     private final MessageWriter writer = new MessageWriter();
     private final ServingStatus status =
             ServingStatus.createInitial(1).withValues(1, OperatorRole.FOLLOWER, Admission.ALL, false, 0);
+    private final CachedNanoClock clock = new CachedNanoClock();
     private final FeedAgent agent = new FeedAgent(
             LeaderFixture.createSpec(),
             networks.createNetwork(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0)),
-            () -> 0,
+            clock,
             pipeline,
             queries,
             () -> status,
@@ -66,6 +72,7 @@ class FeedAgentTest {
             new Metrics());
     private long sequence;
     private int templateId;
+    private int requestsPerSlot;
     private byte[] gatewayOutput = {};
     private int route = OutputRecord.ROUTE_MARKET;
 
@@ -203,6 +210,59 @@ class FeedAgentTest {
         assertThat(subscriber.revocationPosition).isEqualTo(1);
     }
 
+    @Test
+    void sendsLiveRecordsOnceInEachInterval() {
+        var subscriber = new Subscriber();
+        sendFrame(openLink(subscriber), encodeSubscribe());
+        agent.doWork();
+
+        assertSendInterval(subscriber, FeedAgent.SEND_INTERVAL_NS);
+    }
+
+    @Test
+    void lengthensTheSendIntervalOnlyWhileTheRateIsHigh() {
+        var subscriber = new Subscriber();
+        sendFrame(openLink(subscriber), encodeSubscribe());
+        agent.doWork();
+
+        measureRate((int) FeedAgent.HIGH_RATE_REQUESTS_PER_SECOND * 2);
+        assertSendInterval(subscriber, FeedAgent.HIGH_RATE_SEND_INTERVAL_NS);
+        measureRate((int) FeedAgent.HIGH_RATE_REQUESTS_PER_SECOND / 2);
+        assertSendInterval(subscriber, FeedAgent.SEND_INTERVAL_NS);
+    }
+
+    private void measureRate(int requestsPerSecond) {
+        requestsPerSlot = 1_000;
+        releaseSlots(requestsPerSecond / requestsPerSlot, 0);
+        requestsPerSlot = 0;
+        publishAllSlots();
+        clock.advance(TimeUnit.SECONDS.toNanos(1));
+        agent.doWork();
+    }
+
+    private void assertSendInterval(Subscriber subscriber, long expectedIntervalNs) {
+        assertThat(agent.getDelayToNextTimerNs()).isEqualTo(Long.MAX_VALUE);
+        releaseSlots(1, 1);
+        agent.doWork();
+        gateway.poll();
+        assertThat(subscriber.lastSequence)
+                .as("the first record is sent at once")
+                .isEqualTo(sequence);
+
+        releaseSlots(2, 1);
+        clock.advance(expectedIntervalNs - 1);
+        agent.doWork();
+        gateway.poll();
+        assertThat(subscriber.lastSequence).isEqualTo(sequence - 2);
+        assertThat(agent.getDelayToNextTimerNs()).isEqualTo(1);
+
+        clock.advance(1);
+        assertThat(agent.getDelayToNextTimerNs()).isZero();
+        agent.doWork();
+        gateway.poll();
+        assertThat(subscriber.lastSequence).isEqualTo(sequence);
+    }
+
     private void publishAllSlots() {
         while (pipeline.peekUnpublished() != null) {
             agent.doWork();
@@ -288,10 +348,24 @@ class FeedAgentTest {
         link.send(new UnsafeBuffer(frame), 0, frame.length);
     }
 
+    private byte[] encodeInputs() {
+        var commands = new MessageListWriter();
+        for (int count = 0; count < requestsPerSlot; count++) {
+            commands.end(commands.begin(new CancelOrderEncoder()));
+        }
+        var inputs = new MessageListWriter();
+        inputs.end(inputs.begin(new RequestsInputEncoder()).putCommands(commands.getBuffer(), 0, commands.getLength()));
+        byte[] bytes = new byte[inputs.getLength()];
+        inputs.getBuffer().getBytes(0, bytes);
+        return bytes;
+    }
+
     /** Passes verified slots through the earlier stages of the pipeline. */
     private void releaseSlots(int slotCount, int recordsPerSlot) {
         int messageLength = Messages.HEADER_BYTES + Long.BYTES;
-        var header = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
+        byte[] inputs = encodeInputs();
+        var header = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + inputs.length]);
+        header.putBytes(LogEntry.HEADER_BYTES, inputs);
         for (int count = 0; count < slotCount; count++) {
             Slot slot = pipeline.claimSlot(Slot.Kind.ENTRY, 1, 1);
             slot.position = pipeline.getSubmittedCount() + 1;
