@@ -29,5 +29,5 @@ matching thread verifies the signature itself, so starved threads cannot stall i
 
 ## Open
 
-- A web call that an Ed25519 key signs is verified on the connection's thread, before the account's rate limit applies. One key can so take that thread with about 12,000 calls a second.
+- A web call that an Ed25519 key signs is verified on the connection's thread, which also serves orders. A gateway's limit of 6,000 a second leaves that thread about half of its time.
 - Whoever owns money can open many accounts in turn, by claiming it and being funded again. That is limited only by the range of ids.

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -24,6 +25,12 @@ final class AccountIdLimit {
     }
 
     void checkDeposit(int accountId) {
+        if (Limits.isOwnerKeyId(accountId) && !allowsLargeIds()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST,
+                    "an owner key can deposit once the exchange has registered a checkpoint of rulesVersion>="
+                            + LARGE_ID_RULES_VERSION + ", and has no pending handoff to earlier rules");
+        }
         if (accountId > MAX_SMALL_ID && accountId <= Ledger.MAX_ACCOUNT_ID && !allowsLargeIds()) {
             throw new RegistryRefusalException(
                     RefusalCode.INVALID_REQUEST,

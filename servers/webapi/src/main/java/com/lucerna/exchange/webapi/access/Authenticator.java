@@ -29,6 +29,7 @@ final class Authenticator {
     private static final Pattern PUBLIC_KEY_SUFFIX = Pattern.compile("-([0-9a-f]{64})$");
 
     private final AcceptedSecrets masterSecrets;
+    private final AnonymousCallLimiter signatureChecks;
     private final EpochClock clock;
     private @Nullable Credentials lastCredentials;
 
@@ -36,7 +37,8 @@ final class Authenticator {
     private record Credentials(
             String webKey, ApiKey key, BiPredicate<byte[], byte[]> verifier, List<byte[]> checkedSecrets) {}
 
-    Authenticator(AcceptedSecrets masterSecrets, EpochClock clock) {
+    Authenticator(AcceptedSecrets masterSecrets, AnonymousCallLimiter signatureChecks, EpochClock clock) {
+        this.signatureChecks = signatureChecks;
         this.masterSecrets = masterSecrets;
         this.clock = clock;
     }
@@ -61,13 +63,25 @@ final class Authenticator {
         if (suffix.find()) {
             VerifyingKey publicKey = VerifyingKey.fromString(suffix.group(1));
             return findKey(webKey, key -> key.computeWebKey(publicKey.toBytes()))
-                    .map(key -> new Credentials(webKey, key, publicKey::verifySignature, secrets));
+                    .map(key -> new Credentials(webKey, key, createVerifier(key.keyId(), publicKey), secrets));
         }
         return findKey(webKey, ApiKey::computeWebKey).map(key -> {
             Hmac hmac = key.createHmac();
             return new Credentials(
                     webKey, key, (text, signature) -> MessageDigest.isEqual(hmac.computeTag(text), signature), secrets);
         });
+    }
+
+    /** The check precedes the account's rate limit, so it has a limit of its own. */
+    private BiPredicate<byte[], byte[]> createVerifier(int keyId, VerifyingKey publicKey) {
+        return (text, signature) -> {
+            if (!signatureChecks.tryAcquire(keyId, 1)) {
+                throw new ApiException(
+                        ApiException.TOO_MANY_REQUESTS,
+                        "Too many Ed25519 signatures at this gateway; a key with a secret has no such limit.");
+            }
+            return publicKey.verifySignature(text, signature);
+        };
     }
 
     /** Returns the web key of {@code key} if that has signed {@code call}. Any thread may call it. */

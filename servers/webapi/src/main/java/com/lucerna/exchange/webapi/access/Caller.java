@@ -45,12 +45,13 @@ public final class Caller {
             EpochClock clock,
             SourceQuota<Channel> connections,
             AnonymousCallLimiter anonymousCalls,
-            AnonymousCallLimiter newConnections) {}
+            AnonymousCallLimiter newConnections,
+            AnonymousCallLimiter signatureChecks) {}
 
     public Caller(Policy policy, Channel channel, Object source) {
         this.policy = policy;
         this.channel = channel;
-        authenticator = new Authenticator(policy.masterSecrets(), policy.clock());
+        authenticator = new Authenticator(policy.masterSecrets(), policy.signatureChecks(), policy.clock());
         input = new InputGate(channel);
         this.source = source;
         limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);

@@ -25,6 +25,9 @@ public record WebSettings(
         int connectionsPerSecond,
         int maxStreams,
         int anonymousCallsPerSecond) {
+    /** An Ed25519 check takes about 80 microseconds of a thread that also serves orders. */
+    private static final int SIGNATURE_CHECKS_PER_SECOND = 6_000;
+
     public static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1_000, 3_000, 1_000, 20_000, 2_000);
 
     public WebSettings {
@@ -45,6 +48,7 @@ public record WebSettings(
                 clock,
                 new SourceQuota<>(maxConnections),
                 new AnonymousCallLimiter(anonymousCallsPerSecond, clock),
-                new AnonymousCallLimiter(connectionsPerSecond, clock));
+                new AnonymousCallLimiter(connectionsPerSecond, clock),
+                new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, clock));
     }
 }

@@ -1,0 +1,50 @@
+package com.lucerna.exchange.webapi.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.config.AcceptedSecrets;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.webapi.call.ApiCall;
+import com.lucerna.exchange.webapi.call.Parameters;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class AuthenticatorTest {
+    private static final byte[] MASTER_SECRET = new byte[32];
+    private static final SigningKey PRIVATE_KEY = SigningKey.generateKey(new SplittableRandom(1));
+    private static final String TEXT = "timestamp=1000";
+
+    private final Authenticator authenticator = new Authenticator(
+            new AcceptedSecrets(List.of(MASTER_SECRET)), new AnonymousCallLimiter(80, () -> 1_000), () -> 1_000);
+
+    @Test
+    void oneKeyTakesAtMostHalfOfTheSignatureChecks() {
+        for (int count = 0; count < 40; count++) {
+            assertThat(authenticator.authenticateCall(signCall(7), true).keyId())
+                    .isEqualTo(7);
+        }
+
+        assertThatThrownBy(() -> authenticator.authenticateCall(signCall(7), true))
+                .hasMessageContaining("Too many");
+        assertThat(authenticator.authenticateCall(signCall(8), true).keyId()).isEqualTo(8);
+    }
+
+    private static ApiCall signCall(int keyId) {
+        String signature = Base64.getEncoder()
+                .encodeToString(PRIVATE_KEY
+                        .signMessage(TEXT.getBytes(StandardCharsets.UTF_8))
+                        .toBytes());
+        return new ApiCall(
+                "GET /fapi/v3/account",
+                new Parameters(Map.of("timestamp", "1000", "signature", signature)),
+                ApiKey.derive(MASTER_SECRET, keyId)
+                        .computeWebKey(PRIVATE_KEY.getVerifyingKey().toBytes()),
+                List.of(TEXT));
+    }
+}
