@@ -7,7 +7,7 @@
 | A key of each server's table | Earlier releases refuse unknown keys, and read those files during an upgrade |
 | `sites.toml`, by host | Chosen. Two servers of one host cannot disagree, and a host can get its site before it has a server |
 
-Only the commands and the console read the layout. The rule for gateways is a majority, because of the [witness set](witness-set.md).
+The layout has since moved into the [manifest](deployment-manifest.md), still by host. The rule for gateways is a majority, because of the [witness set](witness-set.md).
 
 ## Measurements
 

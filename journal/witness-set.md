@@ -21,8 +21,7 @@ record replaces theirs. Operators enforce an exclusion, so it also holds for a g
 Two other paths had to respect an exclusion, and were found by reading. An excluded gateway must not count as the witness of an epoch end, and a standby
 cluster's report of a witness does not say which gateway that was.
 
-A command that adds or removes gateways can use the same entry, with the gateway excluded during the change. The number of gateways
-defines the majority, so it would then have to be logged too.
+The [commands that add and remove gateways](deployment-manifest.md#changing-the-witnesses) use the same entry.
 
 ## The model
 
@@ -47,6 +46,23 @@ Searches from an empty log with any number of outages were stopped at 60 million
 - While an excluded gateway is the only one of three that runs, orders are refused. It used to serve. The other two may still hold records that name it.
 - A restart in the 5 s before the exclusion still waits for the site, or for `declare-lost`.
 - With three gateways or more, each syncs one record in each term. The order path gains one comparison of two sets for each entry.
+
+## Why an excluded gateway cannot serve alone
+
+Gateway G is excluded, A and B hold records that name it, and both are down. Take two histories that end with one operator and G missing, and with A and B back.
+
+1. G never served again. The other operators restart with their disks.
+2. G served, and the other operators restart with images from before that.
+
+Every running server has the same disk in both. The exclusion exists so that the first recovers, so the second would recover too, and lose what G acknowledged. Only a write to A or B
+can tell them apart. Two weaker rules were considered:
+
+| Rule | Verdict |
+| --- | --- |
+| G releases only entries that every operator has synced | It loses them if all answering operators are put back, which G exposes today. It also serves nothing after a site loss, the usual cause |
+| Recovery needs the exclusion on an operator's disk too | An old image has the exclusion as well |
+
+So it stays refused. The way out is `cluster move-node` for A and B: one replacement with an empty disk readmits G.
 
 ## Independent test
 

@@ -37,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
             RemoveGatewayCommand.class,
             MoveNodeCommand.class,
             ClusterCommand.AddArchive.class,
-            ClusterCommand.RemoveArchive.class,
+            RemoveArchiveCommand.class,
             ClusterCommand.SetSites.class,
             ClusterCommand.WriteTargets.class,
             ClusterCommand.Down.class
@@ -134,31 +134,7 @@ public final class ClusterCommand implements Subcommand {
         }
     }
 
-    @Command(
-            name = "remove-archive",
-            description =
-                    "Stop an archive on this machine, revoke its certificate, and take it out of the manifest. Its files stay.")
-    static final class RemoveArchive implements Runnable {
-        @Mixin
-        private final DeploymentOption deploymentOption = new DeploymentOption();
-
-        @Parameters(paramLabel = "NAME", description = "Such as archive-1.")
-        private String name = "";
-
-        @Override
-        public void run() {
-            Deployment deployment = deploymentOption.loadDeployment();
-            Node archive = Node.parseName(name);
-            if (!Node.listArchives(deployment).contains(archive)) {
-                throw new UserInputException("the deployment has no archive with name=" + name);
-            }
-            new LocalCluster(deployment, true).stopNodes(List.of(archive));
-            NodeFiles.revokeCertificate(deployment, name);
-            deployment.updateManifest(draft -> draft.archives.removeIf(entry -> entry.id() == archive.id()));
-            ScrapeTargets.writeFile(deployment);
-            System.out.println("Removed " + name + ".");
-        }
-    }
+    
 
     @Command(
             name = "set-sites",
