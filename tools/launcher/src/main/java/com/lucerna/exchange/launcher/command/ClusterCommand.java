@@ -4,14 +4,12 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.Subcommand;
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
-import com.lucerna.exchange.launcher.provision.NodeFiles;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import com.lucerna.exchange.launcher.provision.ServerHosts;
 import com.lucerna.exchange.launcher.status.ClusterReport;
@@ -21,7 +19,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -133,8 +130,6 @@ public final class ClusterCommand implements Subcommand {
             System.out.println("Created " + Deployment.getArchiveName(archiveId) + ".");
         }
     }
-
-    
 
     @Command(
             name = "set-sites",

@@ -16,7 +16,10 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** {@code lucerna cluster remove-archive}. */
-@Command(name = "remove-archive", description = "Stop an archive on this machine, revoke its certificate, and take it out of the manifest. Its files stay.")
+@Command(
+        name = "remove-archive",
+        description =
+                "Stop an archive on this machine, revoke its certificate, and take it out of the manifest. Its files stay.")
 final class RemoveArchiveCommand implements Runnable {
     private static final long MAX_EXTRA_LAG_MS = 1_000;
 
@@ -36,28 +39,39 @@ final class RemoveArchiveCommand implements Runnable {
         }
         var cluster = new LocalCluster(deployment, true);
         if (archives.size() > 1) {
-            checkHistoryIsCopied(archive, cluster.getStatusClient().readStatuses(archives, StatusClient.COMMAND_TIMEOUT));
+            checkHistoryIsCopied(
+                    archive, cluster.getStatusClient().readStatuses(archives, StatusClient.COMMAND_TIMEOUT));
         }
         cluster.stopNodes(List.of(archive));
         NodeFiles.revokeCertificate(deployment, name);
         deployment.updateManifest(draft -> draft.archives.removeIf(entry -> entry.id() == archive.id()));
         ScrapeTargets.writeFile(deployment);
-        System.out.println("Removed " + name + "." + (archives.size() > 1 ? "" : " Operators keep their log for it until you run 'lucerna declare-lost archives --accept-loss'."));
+        System.out.println(
+                "Removed " + name + "."
+                        + (archives.size() > 1
+                                ? ""
+                                : " Operators keep their log for it until you run 'lucerna declare-lost archives --accept-loss'."));
     }
 
     /** An archive that does not answer counts as lost. */
     static void checkHistoryIsCopied(Node archive, Map<Node, JsonNode> statuses) {
         JsonNode own = statuses.get(archive);
-        if (own != null && statuses.entrySet().stream().noneMatch(other -> !other.getKey().equals(archive) && coversHistory(other.getValue(), own))) {
-            throw new UserInputException("no other running archive has all that " + archive.getName() + " has; wait until one has copied it, or stop "
-                    + archive.getName() + " first to give that up");
+        if (own != null
+                && statuses.entrySet().stream()
+                        .noneMatch(other -> !other.getKey().equals(archive) && coversHistory(other.getValue(), own))) {
+            throw new UserInputException("no other running archive has all that " + archive.getName()
+                    + " has; wait until one has copied it, or stop " + archive.getName() + " first to give that up");
         }
     }
 
     private static boolean coversHistory(JsonNode other, JsonNode own) {
         return other.path("archivedPosition").asLong(0) > 0
                 && other.path("lagMs").asLong(0) <= own.path("lagMs").asLong(0) + MAX_EXTRA_LAG_MS
-                && other.path("firstPosition").asLong(0) <= own.path("firstPosition").asLong(0)
-                && own.path("holes").valueStream().toList().containsAll(other.path("holes").valueStream().toList());
+                && other.path("firstPosition").asLong(0)
+                        <= own.path("firstPosition").asLong(0)
+                && own.path("holes")
+                        .valueStream()
+                        .toList()
+                        .containsAll(other.path("holes").valueStream().toList());
     }
 }

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.launcher.command;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.lucerna.exchange.launcher.Node;
 import java.util.List;
 import java.util.Map;
@@ -7,14 +10,13 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 class RemoveArchiveCommandTest {
     private static final String COMPLETE = "{'firstPosition': 1, 'archivedPosition': 90, 'lagMs': 20, 'holes': []}";
 
     private static void checkRemoval(String otherStatus) {
-        RemoveArchiveCommand.checkHistoryIsCopied(Node.ofArchive(0), Map.of(Node.ofArchive(0), parseStatus(COMPLETE), Node.ofArchive(1), parseStatus(otherStatus)));
+        RemoveArchiveCommand.checkHistoryIsCopied(
+                Node.ofArchive(0),
+                Map.of(Node.ofArchive(0), parseStatus(COMPLETE), Node.ofArchive(1), parseStatus(otherStatus)));
     }
 
     private static JsonNode parseStatus(String text) {
@@ -24,7 +26,11 @@ class RemoveArchiveCommandTest {
     @Test
     void refusesUntilAnotherArchiveHasTheWholeHistory() {
         assertThatCode(() -> checkRemoval(COMPLETE)).doesNotThrowAnyException();
-        for (String otherStatus : List.of(COMPLETE.replace(": 1,", ": 50,"), COMPLETE.replace("90", "0"), COMPLETE.replace("20", "60000"), COMPLETE.replace("[]", "[{'firstPosition': 5}]"))) {
+        for (String otherStatus : List.of(
+                COMPLETE.replace(": 1,", ": 50,"),
+                COMPLETE.replace("90", "0"),
+                COMPLETE.replace("20", "60000"),
+                COMPLETE.replace("[]", "[{'firstPosition': 5}]"))) {
             assertThatThrownBy(() -> checkRemoval(otherStatus)).hasMessageContaining("no other running archive");
         }
     }
