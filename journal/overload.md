@@ -18,6 +18,51 @@ then refused. Its three intervals now each last as long as a full queue, from 25
 queue. The limit now allows for the peak latency of the last two seconds without overload, up to 250 ms. Both changes have
 only unit tests, and the figures above precede them.
 
+## One mechanism, and no refusal for a slowdown
+Four rules refused orders for load: the one above, the gateway's delay limit of 500 ms, and the leader's limits of 4 and 16 MiB on its
+backlog. At 1,000,000/s the leader refused new orders after a stall of 100 ms, and cancels after 400 ms. Its limits now only protect its memory.
+
+The rule above took any growth with some results for overload, so a slowdown counted. It now needs results at three quarters of the previous
+second's request rate, and a queue of 50 ms. That alone would leave the backlog of a 450 ms stall at 90% load for 4 s, so a queue that stays above its limit for
+700 ms counts too. Under overload the limit allowed for the earlier peak latency, which kept admitted requests waiting for as long; it now allows for twice the lowest.
+
+Rejected on paper: a token bucket at the best recent rate, because the capacity is known only while a queue stands; and a prediction of the
+time to drain, which cannot tell a backlog from a disk that has become slow.
+
+## Saturated threads
+A shard makes about 30,000 socket writes a second, with their reads, on cold connections. At 2,000,000/s and on `margin-limit.toml`, traders need more than that.
+A shard then read all its sockets in one duty cycle, of 17 to 100 ms at p99, and wrote a quarter of its answers. That had three effects:
+
+- Its results took 34 to 200 ms although the leader verified in 2 to 25 ms. Overload control took that for the cluster's queue, and refused a third of `margin-limit.toml` with the engine 60% busy.
+- The largest maker sends 430,000/s in a window of 16,384, which needs answers within 38 ms. Its SDK's queue filled, and refused cancels and orders alike. Those were the refused cancels.
+- A frame with a refused part cost two writes.
+
+A poll now serves 128 sockets, and the busy links in between. A refusal waits for the connection's next results, for at most 2 ms. The generator had the same fault on its sending
+side: it made a write for each trader's message however far behind it was. It now serves traders in turn, with all that each has due.
+
+Single runs of shortened phases on an idle 32-core machine, with half of the resting orders. The second column has all of this section and the previous one, but not yet the 50 ms.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| 3,000,000/s: cancels refused; p99; the generator's lag, p99 | 9.1%; 3.2 s; 2.3 s | None; 387 ms; 274 ms |
+| Then: the first second with a p99 under 5 ms | The fifth | The second |
+| 2,000,000/s: accepted; p99; lag | 1,105,000/s; 1.3 s; 199 ms | 1,310,000/s; 135 ms; 85 ms |
+| `margin-limit.toml`: accepted; refused; p99; lag | 682,000/s; 32%; 6.8 s; 6.7 s, with 58 s of steal | 987,000/s; 1.2%; 356 ms; 213 ms |
+
+The generator's change was not run alone; the lag is its part of the gain. At 2,000,000/s the engine is now the limit, 83 to 93% busy. On `margin-limit.toml` the shards answer in 8 ms, and the rest
+is the wait for a turn at the sockets of 40,000 traders, on both sides. A third load thread in each worker starved the operators: leaders changed, and nothing was acknowledged for 4 s.
+
+At 100,000/s in batches, on a busy machine, the servers took 32 and 37 µs of CPU time for each accepted order and 13 and 14 µs for each refused one. Of the latter, 8 µs are operators
+that get no request, and the rest is the gateways, whose cost is mostly the socket's either way.
+
+## Stalled disks
+A gateway that could not sync for 300 ms sent its waiting sessions elsewhere, and after 800 ms closed its links. When all disks stall together, every
+session then made a handshake and a login that could not finish, and some of those logins later ended the connections that were still in use. In the simulator a stall of 400 ms
+moved every trader, and one of 750 ms or more disconnected some. The leader's status now says that its log is stalled, and the gateway's own wait does not count meanwhile.
+
+Inferring that from the leader's position was rejected: an idle cluster's position stands still too. The fault `stall_disks` blocks the servers' writes in a hook. A control group's
+throttle needs root, and can stall the file system's journal for every other process.
+
 ## Charging for work
 Rate limits counted requests, but one order can examine 512 others and one read can return 1,000. Match steps and reply
 bytes are now charged when the answer arrives. A burst would be admitted before its first answer, so each account also
@@ -95,6 +140,13 @@ generator's timers, which stage the resets, now get a share of each duty cycle.
 
 Not built: handshakes in the idle time of the polling threads, which is plentiful in a storm. A flood of connections would
 then add a step of 0.2 ms to everyone's orders.
+
+### Reads and handshakes
+Without CPU placement, 80% of the sessions were back after 5 s, but for 9 s more p99 stood at 111 ms and 23% of the phase was refused. That is the leader's queue of 8,192 reads at about 13 µs
+each, which its engine ran between the orders; this is inferred from the figures. A shard now has 16 reads at the leader and 256 at a follower. The others wait in the shard, and share a query for the position.
+
+With placement, the handshake threads got 1.9 CPUs while 12 of them waited, beside 8 waiting compiler threads and 16 mostly idle polling threads. Logins ran at 2,500 a second. Every JVM's
+safepoints wait for threads on those CPUs, which is the likely cause of pauses up to 290 ms. So the option that was rejected above is now built, for a queue of more than 8 steps only.
 
 ### The cost of a handshake
 CPU time of the handshake threads for one connection, in µs, over two windows of 8,000 on a loaded machine:

@@ -96,6 +96,7 @@ public final class OperatorLink {
     private OperatorRole role = OperatorRole.RECOVERING;
     private Admission admission = Admission.ALL;
     private boolean isDiskFull;
+    private boolean isLogStalled;
     private boolean isElected;
     private boolean isControlLinkOffered;
     private long term;
@@ -272,6 +273,10 @@ public final class OperatorLink {
         unusableMask = mask;
     }
 
+    boolean isLogStalled() {
+        return isLogStalled;
+    }
+
     long getDisconnectRequestId() {
         return disconnectRequestId;
     }
@@ -299,6 +304,7 @@ public final class OperatorLink {
         role = status.role();
         admission = status.admission();
         isDiskFull = status.isDiskFull() == Flag.YES;
+        isLogStalled = status.isLogStalled() == Flag.YES;
         term = status.term();
         verifiedPosition = status.verifiedPosition();
         timeMs = status.timeMs();

@@ -8,6 +8,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Times the gateway's syncs for one shard. The disk counts as failed from a sync that outlasts the timeout until several in a row
  * are quick, so a disk that stays slow does not return after each sync. Meanwhile this requests syncs of its own.
+ *
+ * <p>A wait does not count while the leader's log stalls too, as on shared storage. No other gateway could serve then, and closed
+ * links and moved sessions would prolong the outage.
  */
 final class SyncMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(SyncMonitor.class);
@@ -28,6 +31,10 @@ final class SyncMonitor {
     private long syncedVersion;
     private long lastPollNs;
     private long syncWaitNs;
+    /** The part of {@link #syncWaitNs} in which the leader's log advanced. */
+    private long ownWaitNs;
+
+    private boolean isLogStalled;
     private long stallNs;
     private int quickSyncCount;
     private long syncAgeNs;
@@ -46,6 +53,10 @@ final class SyncMonitor {
         return stallNs;
     }
 
+    void setLogStalled(boolean isNowStalled) {
+        isLogStalled = isNowStalled;
+    }
+
     boolean isDiskFailed() {
         return stallNs >= timeoutNs;
     }
@@ -59,7 +70,7 @@ final class SyncMonitor {
         if (syncAgeNs >= MAX_SYNC_AGE_NS && seenPosition > positionAtLastSync) {
             requestSync();
         }
-        return syncAgeNs < MAX_SYNC_AGE_NS && stallNs < MAX_SYNC_WAIT_NS;
+        return syncAgeNs < MAX_SYNC_AGE_NS && Math.max(stallNs, syncWaitNs) < MAX_SYNC_WAIT_NS;
     }
 
     private void requestSync() {
@@ -80,11 +91,13 @@ final class SyncMonitor {
             // A frame waits for up to two syncs.
             quickSyncCount = isDiskFailed() && syncWaitNs < timeoutNs / 2 ? quickSyncCount + 1 : 0;
             syncWaitNs = 0;
+            ownWaitNs = 0;
         } else if (store.findUnsyncedState() != null) {
             syncWaitNs += elapsedNs;
+            ownWaitNs += isLogStalled ? 0 : elapsedNs;
         }
         if (!isDiskFailed()) {
-            stallNs = syncWaitNs;
+            stallNs = ownWaitNs;
             if (isDiskFailed()) {
                 LOGGER.warn(
                         "shard={} stops serving, because the data directory's disk has not synced the watermark",

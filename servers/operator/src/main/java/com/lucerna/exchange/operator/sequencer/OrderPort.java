@@ -82,6 +82,7 @@ public final class OrderPort extends FrameListener {
     private long verifiedPosition;
     private long nextStatusNs;
     private boolean isReadingPaused;
+    private boolean isLogStalled;
 
     public OrderPort(
             OperatorSpec spec,
@@ -167,6 +168,7 @@ public final class OrderPort extends FrameListener {
         boolean hasPaused = nowNs - nextStatusNs > 10 * ServingStatus.INTERVAL_NS;
         boolean isNewLeader = latest.role() != status.role();
         status = latest;
+        isLogStalled = sequencer.isVerificationOverdue(nowNs);
         nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
         witnessSet.sampleSilences(!hasPaused && !isReadingPaused, nowNs);
         witnessSet.advanceChanges(witnesses.getNoticeIndex(), nowNs);
@@ -211,6 +213,7 @@ public final class OrderPort extends FrameListener {
                 .rulesVersion(sequencer.getRulesVersion())
                 .disconnectRequestId(sequencer.getDisconnectRequestId())
                 .probeId(probeId)
+                .isLogStalled(FrameWriter.toFlag(isLogStalled))
                 .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
         if (link.getAttachment() instanceof Shard shard && shard.isExcluded) {
             // A shard of any release asks an operator in this role for nothing, and refuses its clients with

@@ -41,6 +41,9 @@ public final class Sequencer {
 
     static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
+    /** With a status interval, this is well below the 300 ms after which a gateway blames its own disk. */
+    private static final long MAX_VERIFICATION_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final OperatorSettings settings;
     private final RaftNode raft;
     private final Replica replica;
@@ -188,6 +191,10 @@ public final class Sequencer {
     boolean isLogStalled(long nowNs) {
         return appender.getStallNs(nowNs) > MAX_STALL_NS
                 || logSpace.getLimitingSpace().isExhausted();
+    }
+
+    boolean isVerificationOverdue(long nowNs) {
+        return isAccepting && appender.getStallNs(nowNs) > MAX_VERIFICATION_WAIT_NS;
     }
 
     long getVerifiedAgeNs(long nowNs) {
