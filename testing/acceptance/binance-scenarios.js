@@ -277,7 +277,7 @@ test("fires a stop, and cancels a take-profit order", async () => {
   await assert.rejects(maker.callRest("newAlgoOrder", { ...order, type: "STOP_MARKET", triggerPrice: 99 }), {
     code: -2021,
   });
-  await assert.rejects(maker.callRest("newAlgoOrder", { ...order, type: "TRAILING_STOP_MARKET" }), { code: -1130 });
+  await assert.rejects(maker.callRest("newAlgoOrder", { ...order, type: "TRAILING_STOP_MARKET" }), { code: -1102 });
   assert.deepEqual(await makerElsewhere.callRest("currentAllAlgoOpenOrders"), [stop, profit]);
 
   await placeLimit(taker, "SELL", 0.2, 101);

@@ -57,7 +57,9 @@ export class Bots {
       ["isolated", 9, 900, 900],
     );
     assert.deepEqual((await bot.fetchBalance()).USDT, { free: 99.55, used: 900, total: 999.55 });
-    const stop = await bot.createOrder(SYMBOL, "stop", "sell", 9, 89.1, { stopPrice: 90, reduceOnly: true });
+    const stopTerms = { stopPrice: 90, reduceOnly: true, workingType: "CONTRACT_PRICE" };
+    const stop = await bot.createOrder(SYMBOL, "stop", "sell", 9, 89.1, stopTerms);
+    assert.equal(stop.info.workingType, "CONTRACT_PRICE");
     assert.equal((await bot.fetchOrder(stop.id, SYMBOL, { stop: true })).status, "open");
     await bot.cancelOrder(stop.id, SYMBOL, { stop: true });
     await this.trade(bot, "sell", 9, 100, { reduceOnly: true });
@@ -84,6 +86,60 @@ export class Bots {
     await bot.fapiPrivatePostOrder({ ...exit, type: "MARKET" });
     assert.deepEqual(await bot.fetchOpenOrders(SYMBOL), []);
     assert.deepEqual((await bot.fetchBalance()).USDT, { free: 995, used: 0, total: 995 });
+  }
+
+  async runBracket() {
+    const bot = this.hummingbot;
+    const placeExit = (terms) =>
+      bot.createOrder(SYMBOL, "market", "sell", undefined, undefined, { ...terms, closePosition: true });
+    await assert.rejects(placeExit({ stopLossPrice: 95 }), hasCode(-2022));
+    await this.trade(bot, "buy", 1, 100);
+    const exits = [
+      await placeExit({ stopLossPrice: 95 }),
+      await placeExit({ takeProfitPrice: 101, workingType: "CONTRACT_PRICE" }),
+    ];
+    const tiedTerms = { stopLossPrice: 94, timeInForce: "GTE_GTC" };
+    exits.push(await bot.createOrder(SYMBOL, "limit", "sell", 1, 93, tiedTerms));
+    await this.maker.createOrder(SYMBOL, "limit", "buy", 3, 100.5);
+    await this.trade(bot, "buy", 2, 101);
+    assert.deepEqual(await bot.fetchPositions([SYMBOL]), []);
+    const orders = await Promise.all(exits.map(({ id }) => bot.fetchOrder(id, SYMBOL)));
+    assert.deepEqual(
+      orders.map(({ status, filled, info }) => [status, filled, info.cancelReason, info.closePosition]),
+      [
+        ["expired", 0, "POSITION_CLOSED", true],
+        ["closed", 3, undefined, true],
+        ["expired", 0, "POSITION_CLOSED", false],
+      ],
+    );
+    assert.equal(new Set(orders.map(({ lastUpdateTimestamp }) => lastUpdateTimestamp)).size, 1);
+  }
+
+  async placeTrailingStop() {
+    const bot = this.hummingbot;
+    await this.trade(bot, "buy", 1, 100);
+    const placeStop = (terms) =>
+      bot.createOrder(SYMBOL, "market", "sell", 1, undefined, { ...terms, reduceOnly: true });
+    await assert.rejects(placeStop({ trailingPercent: 5, trailingTriggerPrice: 99 }), hasCode(-2021));
+    this.trailingStop = await placeStop({ trailingPercent: 5 });
+    assert.deepEqual([this.trailingStop.info.activatePrice, this.trailingStop.triggerPrice], ["100.00", 95]);
+    await this.reportPrice(104);
+    await this.reportPrice(100);
+  }
+
+  async checkTrailingStop() {
+    const bot = this.hummingbot;
+    await waitUntil("the bot is logged in", () => bot.fetchBalance().catch(() => false));
+    const [stop] = await bot.fetchOpenOrders(SYMBOL, undefined, undefined, { trigger: true });
+    assert.deepEqual([stop.id, stop.triggerPrice, stop.info.callbackRate], [this.trailingStop.id, 98.8, "5"]);
+    await this.maker.createOrder(SYMBOL, "limit", "buy", 1, 98);
+    await this.reportPrice(98.8);
+    const order = (await bot.fetchOrders(SYMBOL)).at(-1);
+    assert.deepEqual(
+      [order.id, order.status, order.average, order.info.type],
+      [stop.id, "closed", 98, "TRAILING_STOP_MARKET"],
+    );
+    await this.reportPrice(100);
   }
 
   async openIsolatedPosition() {

@@ -274,6 +274,11 @@ test("the calls of freqtrade and Hummingbot open, protect and close a position",
   await bots.openIsolatedPosition();
 });
 
+test("one exit closes a position, and the others end with it", async () => {
+  await bots.runBracket();
+  await bots.placeTrailingStop();
+});
+
 test("keeps watching the book, trades and orders through a leader kill and an upgrade", async () => {
   const failures = [];
   const [closedOrderIds, tradeIds] = [new Set(), new Set()];
@@ -340,6 +345,8 @@ test("keeps watching the book, trades and orders through a leader kill and an up
 });
 
 test("the owner's transfers, block and fee tier outlast the leader kill and the upgrade", () => firm.checkState());
+
+test("a trailing stop keeps its extreme through them", () => bots.checkTrailingStop());
 
 test("an isolated position outlasts them too, and a gap then costs only its margin", () => bots.checkGap());
 

@@ -213,7 +213,9 @@ test("differs from Binance's definitions only by the listed exceptions", () => {
 test("uses only Binance's error codes, each with its meaning", () => {
   const { exceptions } = new ccxt.binanceusdm();
   const codes = [...new Set(listMatches(readSource("call/ApiException"), /[=>] (-\d{4});/g))].sort();
-  const getClassName = (code) => (exceptions.linear.exact[code] ?? exceptions.exact[code])?.name;
+  // CCXT lists -4161 of the futures API only for accounts with portfolio margin.
+  const tables = [exceptions.linear.exact, exceptions.exact, { "-4161": exceptions.portfolioMargin.exact[-4161] }];
+  const getClassName = (code) => tables.find((table) => table[code])?.[code].name;
   const codesByClass = {};
   codes.forEach((code) => (codesByClass[getClassName(code)] ??= []).push(Number(code)));
   assert.deepEqual(codesByClass, {

@@ -36,6 +36,15 @@
       <validValue name="MARK_AT_OR_ABOVE">1</validValue>
       <validValue name="MARK_AT_OR_BELOW">2</validValue>
     </enum>
+    <!-- lastPrice: the trigger follows the last trade in place of the mark. priceProtect: the order waits while those two differ by
+         over 5%. endsWithPosition: it is cancelled when its position closes or flips. closePosition: it takes the size of the
+         position when it fires. -->
+    <set name="StopFlags" encodingType="uint8">
+      <choice name="lastPrice" sinceVersion="4">0</choice>
+      <choice name="priceProtect" sinceVersion="4">1</choice>
+      <choice name="endsWithPosition" sinceVersion="4">2</choice>
+      <choice name="closePosition" sinceVersion="4">3</choice>
+    </set>
     <enum name="OrderStatus" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="OPEN">1</validValue>
@@ -87,9 +96,9 @@
       <validValue name="REDUCE_ONLY_REQUIRED" sinceVersion="4">45</validValue>
       <validValue name="ORDER_NOTIONAL_LIMIT" sinceVersion="4">46</validValue>
       <validValue name="POSITION_NOTIONAL_LIMIT" sinceVersion="4">47</validValue>
-            <validValue name="POSITION_OPEN" sinceVersion="4">48</validValue>
-            <validValue name="ORDERS_OPEN" sinceVersion="4">49</validValue>
-            <validValue name="MARGIN_MODE" sinceVersion="4">50</validValue>
+      <validValue name="POSITION_OPEN" sinceVersion="4">48</validValue>
+      <validValue name="ORDERS_OPEN" sinceVersion="4">49</validValue>
+      <validValue name="MARGIN_MODE" sinceVersion="4">50</validValue>
       <validValue name="BAD_SIGNATURE">60</validValue>
       <validValue name="STALE_ADMIN_SEQUENCE">61</validValue>
       <validValue name="INVALID_PARAMETER">62</validValue>
@@ -121,6 +130,7 @@
       <validValue name="POST_ONLY_WOULD_CROSS" sinceVersion="4">19</validValue>
       <validValue name="QUOTE_PROTECTION" sinceVersion="4">20</validValue>
       <validValue name="RISK_CONTROL" sinceVersion="4">28</validValue>
+      <validValue name="POSITION_CLOSED" sinceVersion="4">29</validValue>
     </enum>
     <enum name="FillKind" encodingType="uint8">
       <validValue name="MAKER">0</validValue>
@@ -165,16 +175,16 @@
       <validValue name="SESSION" sinceVersion="4">1</validValue>
     </enum>
     <enum name="MarginMode" encodingType="uint8">
-            <validValue name="CROSS" sinceVersion="4">0</validValue>
-            <validValue name="ISOLATED" sinceVersion="4">1</validValue>
-        </enum>
-        <!-- SETTING is a new leverage or margin mode. The engine moves margin with AUTOMATIC, and AdjustMargin with REQUESTED. -->
-        <enum name="MarginReason" encodingType="uint8">
-            <validValue name="SETTING" sinceVersion="4">0</validValue>
-            <validValue name="AUTOMATIC" sinceVersion="4">1</validValue>
-            <validValue name="REQUESTED" sinceVersion="4">2</validValue>
-        </enum>
-        <enum name="BookAction" encodingType="uint8">
+      <validValue name="CROSS" sinceVersion="4">0</validValue>
+      <validValue name="ISOLATED" sinceVersion="4">1</validValue>
+    </enum>
+    <!-- SETTING is a new leverage or margin mode. The engine moves margin with AUTOMATIC, and AdjustMargin with REQUESTED. -->
+    <enum name="MarginReason" encodingType="uint8">
+      <validValue name="SETTING" sinceVersion="4">0</validValue>
+      <validValue name="AUTOMATIC" sinceVersion="4">1</validValue>
+      <validValue name="REQUESTED" sinceVersion="4">2</validValue>
+    </enum>
+    <enum name="BookAction" encodingType="uint8">
       <validValue name="ADD">0</validValue>
       <validValue name="REDUCE">1</validValue>
       <validValue name="REMOVE">2</validValue>
@@ -207,6 +217,25 @@
     <field name="expireTimeMs" id="10" type="int64"/>
     <data name="clientOrderId" id="11" type="ShortText"/>
   </sbe:message>
+  <!-- PlaceConditionalOrder with a trigger and more terms. endsWithPosition needs reduceOnly. closePosition needs endsWithPosition,
+       a market order and a quantityLots of 0. A market order with a positive callbackPpm is a trailing stop. It fires in the
+       direction of triggerKind, that far from the best price since triggerPriceTicks was reached; 0 selects the present price. -->
+  <sbe:message name="PlaceStopOrder" id="19" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="side" id="2" type="Side"/>
+    <field name="timeInForce" id="3" type="TimeInForce"/>
+    <field name="flags" id="4" type="OrderFlags"/>
+    <field name="selfTrade" id="5" type="SelfTradeMode"/>
+    <field name="priceTicks" id="6" type="int64"/>
+    <field name="quantityLots" id="7" type="int64"/>
+    <field name="triggerKind" id="8" type="TriggerKind"/>
+    <field name="triggerPriceTicks" id="9" type="int64"/>
+    <field name="expireTimeMs" id="10" type="int64"/>
+    <field name="stopFlags" id="11" type="StopFlags"/>
+    <field name="callbackPpm" id="12" type="int32"/>
+    <data name="clientOrderId" id="13" type="ShortText"/>
+  </sbe:message>
+
   <!-- orderId 0 selects the order by clientOrderId, here and in AmendOrder and OrderQuery. -->
   <sbe:message name="CancelOrder" id="3">
     <field name="orderId" id="1" type="int64"/>
@@ -317,25 +346,25 @@
 
   <!-- ===== Commands of margin (41-43), which need the trade scope ===== -->
 
-    <!-- The initial margin in the market becomes at least notional / leverage. 0 selects the margin tiers alone. -->
-    <sbe:message name="SetLeverage" id="41" sinceVersion="4">
-        <field name="marketId" id="1" type="uint16"/>
-        <field name="leverage" id="2" type="int32"/>
-    </sbe:message>
+  <!-- The initial margin in the market becomes at least notional / leverage. 0 selects the margin tiers alone. -->
+  <sbe:message name="SetLeverage" id="41" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="leverage" id="2" type="int32"/>
+  </sbe:message>
 
-    <!-- A change needs no position and no open order in the market. -->
-    <sbe:message name="SetMarginMode" id="42" sinceVersion="4">
-        <field name="marketId" id="1" type="uint16"/>
-        <field name="marginMode" id="2" type="MarginMode"/>
-    </sbe:message>
+  <!-- A change needs no position and no open order in the market. -->
+  <sbe:message name="SetMarginMode" id="42" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="marginMode" id="2" type="MarginMode"/>
+  </sbe:message>
 
-    <!-- Moves cash to an isolated position, or with a negative amount from it. The Result value is the position's cash. -->
-    <sbe:message name="AdjustMargin" id="43" sinceVersion="4">
-        <field name="marketId" id="1" type="uint16"/>
-        <field name="amount" id="2" type="int64"/>
-    </sbe:message>
+  <!-- Moves cash to an isolated position, or with a negative amount from it. The Result value is the position's cash. -->
+  <sbe:message name="AdjustMargin" id="43" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="amount" id="2" type="int64"/>
+  </sbe:message>
 
-    <!-- ===== Commands of an owner (44-49), which is a trader's account that is no sub-account. With INVALID_PARAMETER, the
+  <!-- ===== Commands of an owner (44-49), which is a trader's account that is no sub-account. With INVALID_PARAMETER, the
        orderId of the Result is the id of the field ===== -->
   <!-- Needs the manage scope. name is unique for the owner, starts with a letter, has letters, digits, '-' and '_', and is not "owner". The Result value is the id of the
        sub-account, also with ALREADY_EXISTS. The gateway sets minId, here and in CreateKey. -->
@@ -563,7 +592,8 @@
     <field name="timeMs" id="5" type="int64"/>
   </sbe:message>
 
-  <!-- ===== Account stream (60-69), on the ACCOUNT route. sequence starts at 1 and has no gaps ===== -->
+  <!-- ===== Account stream (60-64), on the ACCOUNT route. sequence starts at 1 and has no gaps ===== -->
+  <!-- Only an order with stopFlags or a callbackPpm gets the event with those two fields. -->
   <sbe:message name="OrderEvent" id="60">
     <field name="sequence" id="1" type="int64"/>
     <field name="marketId" id="2" type="uint16"/>
@@ -582,11 +612,13 @@
     <field name="triggerKind" id="16" type="TriggerKind" sinceVersion="2"/>
     <field name="hasTriggered" id="17" type="Flag" sinceVersion="2"/>
     <field name="expireTimeMs" id="18" type="OptionalInt64" sinceVersion="2"/>
+    <field name="stopFlags" id="19" type="StopFlags" sinceVersion="4"/>
+    <field name="callbackPpm" id="20" type="OptionalInt32" sinceVersion="4"/>
     <data name="clientOrderId" id="12" type="ShortText"/>
   </sbe:message>
   <!-- positionLots, positionCost and cash are the values after the fill. The fee of a LIQUIDATION fill is the penalty, which goes to the insurance fund.
-         isolatedCash is the part of cash that all isolated positions hold, and positionCash that of this one. An account that
-         has never chosen a leverage or a margin mode gets the event without the last three fields. -->
+       isolatedCash is the part of cash that all isolated positions hold, and positionCash that of this one. An account that
+       has never chosen a leverage or a margin mode gets the event without the last three fields. -->
   <sbe:message name="FillEvent" id="61">
     <field name="sequence" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>
@@ -603,9 +635,9 @@
     <field name="positionCost" id="13" type="int64"/>
     <field name="cash" id="14" type="int64"/>
     <field name="timeMs" id="15" type="int64"/>
-        <field name="isolatedCash" id="16" type="OptionalInt64" sinceVersion="4"/>
-        <field name="positionCash" id="17" type="OptionalInt64" sinceVersion="4"/>
-        <field name="marginMode" id="18" type="MarginMode" sinceVersion="4"/>
+    <field name="isolatedCash" id="16" type="OptionalInt64" sinceVersion="4"/>
+    <field name="positionCash" id="17" type="OptionalInt64" sinceVersion="4"/>
+    <field name="marginMode" id="18" type="MarginMode" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="BalanceEvent" id="62">
     <field name="sequence" id="1" type="int64"/>
@@ -613,26 +645,26 @@
     <field name="reason" id="3" type="BalanceReason"/>
     <field name="amount" id="4" type="int64"/>
     <field name="cash" id="5" type="int64"/>
-        <field name="timeMs" id="6" type="int64"/>
-        <field name="isolatedCash" id="7" type="OptionalInt64" sinceVersion="4"/>
-    </sbe:message>
+    <field name="timeMs" id="6" type="int64"/>
+    <field name="isolatedCash" id="7" type="OptionalInt64" sinceVersion="4"/>
+  </sbe:message>
 
-    <!-- amount has moved to the market's isolated position, which leaves cash unchanged. The other fields are the values after
-         the event, as in a FillEvent. -->
-    <sbe:message name="MarginEvent" id="63" sinceVersion="4">
-        <field name="sequence" id="1" type="int64"/>
-        <field name="marketId" id="2" type="uint16"/>
-        <field name="reason" id="3" type="MarginReason"/>
-        <field name="marginMode" id="4" type="MarginMode"/>
-        <field name="leverage" id="5" type="int32"/>
-        <field name="amount" id="6" type="int64"/>
-        <field name="positionLots" id="7" type="int64"/>
-        <field name="positionCost" id="8" type="int64"/>
-        <field name="cash" id="9" type="int64"/>
-        <field name="isolatedCash" id="10" type="int64"/>
-        <field name="positionCash" id="11" type="int64"/>
-        <field name="timeMs" id="12" type="int64"/>
-    </sbe:message>
+  <!-- amount has moved to the market's isolated position, which leaves cash unchanged. The other fields are the values after
+       the event, as in a FillEvent. -->
+  <sbe:message name="MarginEvent" id="63" sinceVersion="4">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="reason" id="3" type="MarginReason"/>
+    <field name="marginMode" id="4" type="MarginMode"/>
+    <field name="leverage" id="5" type="int32"/>
+    <field name="amount" id="6" type="int64"/>
+    <field name="positionLots" id="7" type="int64"/>
+    <field name="positionCost" id="8" type="int64"/>
+    <field name="cash" id="9" type="int64"/>
+    <field name="isolatedCash" id="10" type="int64"/>
+    <field name="positionCash" id="11" type="int64"/>
+    <field name="timeMs" id="12" type="int64"/>
+  </sbe:message>
 
   <!-- ===== Queries (70-79, 96-99) and replies (80-95). A query changes nothing and gets one reply, or a QueryError ===== -->
   <!-- Private queries (70-72) read the account of the session and are linearizable. -->
@@ -719,9 +751,9 @@
     <field name="code" id="1" type="ResultCode"/>
   </sbe:message>
   <!-- sequence is that of the last event of the account. lots and cost are negative for a short position.
-         cash and equity include the isolated positions; the margins and withdrawable do not. margins has the markets with a chosen
-         leverage, isolated margin or isolated cash, and the amounts of each one's isolated position. -->
-    <sbe:message name="AccountReply" id="81">
+       cash and equity include the isolated positions; the margins and withdrawable do not. margins has the markets with a chosen
+       leverage, isolated margin or isolated cash, and the amounts of each one's isolated position. -->
+  <sbe:message name="AccountReply" id="81">
     <field name="accountId" id="1" type="int32"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="cash" id="3" type="int64"/>
@@ -740,18 +772,19 @@
       <field name="openBuyLots" id="16" type="int64"/>
       <field name="openSellLots" id="17" type="int64"/>
     </group>
-        <group name="margins" id="18" sinceVersion="4">
-            <field name="marketId" id="19" type="uint16"/>
-            <field name="marginMode" id="20" type="MarginMode"/>
-            <field name="leverage" id="21" type="int32"/>
-            <field name="cash" id="22" type="int64"/>
-            <field name="equity" id="23" type="int64"/>
-            <field name="withdrawable" id="24" type="int64"/>
-        </group>
+    <group name="margins" id="18" sinceVersion="4">
+      <field name="marketId" id="19" type="uint16"/>
+      <field name="marginMode" id="20" type="MarginMode"/>
+      <field name="leverage" id="21" type="int32"/>
+      <field name="cash" id="22" type="int64"/>
+      <field name="equity" id="23" type="int64"/>
+      <field name="withdrawable" id="24" type="int64"/>
+    </group>
   </sbe:message>
   <!-- updateTimeMs is the time of the last event of the order, or 0 if that is unknown. reason is why the order
        closed, or PLACED if it is open or that is unknown. requestedLots is
-       the quantity that a reduce-only order with a clientOrderId was placed with, before any cut, and otherwise 0. -->
+       the quantity that a reduce-only order with a clientOrderId was placed with, before any cut, and otherwise 0.
+       extremePriceTicks is the best price that an active trailing stop has followed, and otherwise 0. -->
   <sbe:message name="OrdersReply" id="82">
     <field name="sequence" id="1" type="int64"/>
     <group name="orders" id="2">
@@ -774,6 +807,9 @@
       <field name="selfTrade" id="22" type="SelfTradeMode" sinceVersion="2"/>
       <field name="triggerKind" id="23" type="TriggerKind" sinceVersion="2"/>
       <field name="hasTriggered" id="24" type="Flag" sinceVersion="2"/>
+      <field name="stopFlags" id="25" type="StopFlags" sinceVersion="4"/>
+      <field name="callbackPpm" id="26" type="OptionalInt32" sinceVersion="4"/>
+      <field name="extremePriceTicks" id="27" type="OptionalInt32" sinceVersion="4"/>
       <data name="clientOrderId" id="16" type="ShortText"/>
     </group>
     <data name="cursor" id="18" type="Bytes"/>

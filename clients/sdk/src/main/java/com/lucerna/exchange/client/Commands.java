@@ -25,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.MassQuoteEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.PlaceStopOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
 import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionEncoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
@@ -58,6 +59,9 @@ public final class Commands {
     private final AmendOrderEncoder amend = new AmendOrderEncoder();
 
     public Commands placeOrder(OrderRequest order) {
+        if (!order.stopOptions.equals(StopOptions.NONE)) {
+            return placeStopOrder(order);
+        }
         if (order.triggerKind == TriggerKind.NONE && order.timeInForce != TimeInForce.GTD) {
             encodeFlags(list.begin(place).flags(), order);
             return append(place.marketId(checkMarketId(order.marketId))
@@ -70,6 +74,23 @@ public final class Commands {
         }
         encodeFlags(list.begin(placeConditional).flags(), order);
         return append(placeConditional
+                .triggerKind(order.triggerKind)
+                .triggerPriceTicks(order.triggerPriceTicks)
+                .expireTimeMs(order.expireTimeMs)
+                .marketId(checkMarketId(order.marketId))
+                .side(order.side)
+                .timeInForce(order.timeInForce)
+                .selfTrade(order.selfTradeMode)
+                .priceTicks(order.priceTicks)
+                .quantityLots(order.quantityLots)
+                .clientOrderId((CharSequence) checkClientOrderId(order.clientOrderId)));
+    }
+
+    private Commands placeStopOrder(OrderRequest order) {
+        PlaceStopOrderEncoder command = list.begin(new PlaceStopOrderEncoder());
+        encodeFlags(command.flags(), order);
+        order.stopOptions.encodeFlags(command.stopFlags());
+        return append(command.callbackPpm(order.stopOptions.callbackPpm())
                 .triggerKind(order.triggerKind)
                 .triggerPriceTicks(order.triggerPriceTicks)
                 .expireTimeMs(order.expireTimeMs)

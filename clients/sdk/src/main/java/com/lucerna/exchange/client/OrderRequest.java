@@ -15,6 +15,7 @@ public final class OrderRequest {
     SelfTradeMode selfTradeMode = SelfTradeMode.CANCEL_MAKER;
     TriggerKind triggerKind = TriggerKind.NONE;
     long triggerPriceTicks;
+    StopOptions stopOptions = StopOptions.NONE;
     long expireTimeMs;
     boolean isPostOnly;
     boolean isReduceOnly;
@@ -31,6 +32,7 @@ public final class OrderRequest {
         selfTradeMode = SelfTradeMode.CANCEL_MAKER;
         triggerKind = TriggerKind.NONE;
         triggerPriceTicks = 0;
+        stopOptions = StopOptions.NONE;
         expireTimeMs = 0;
         isPostOnly = false;
         isReduceOnly = false;
@@ -59,6 +61,12 @@ public final class OrderRequest {
     public OrderRequest setTrigger(TriggerKind kind, long markPriceTicks) {
         triggerKind = kind;
         triggerPriceTicks = markPriceTicks;
+        return this;
+    }
+
+    /** For an order with a {@link #setTrigger trigger}. One that ends with its position must also be reduce-only. */
+    public OrderRequest setStopOptions(StopOptions value) {
+        stopOptions = value;
         return this;
     }
 

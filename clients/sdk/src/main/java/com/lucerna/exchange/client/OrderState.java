@@ -1,6 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.StopPrices;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -21,6 +22,7 @@ import org.agrona.DirectBuffer;
  * @param updateTimeMs the log time of the order's last event
  * @param reason why the order closed or had this event; {@code PLACED} in a query if it is open or that is unknown
  * @param requestedLots the quantity that a reduce-only order with a client order id was placed with, and otherwise 0
+ * @param extremePriceTicks in a query, the best price that an active trailing stop has followed, and otherwise 0
  */
 public record OrderState(
         long orderId,
@@ -44,7 +46,19 @@ public record OrderState(
         long requestedLots,
         SelfTradeMode selfTradeMode,
         TriggerKind triggerKind,
-        boolean hasTriggered) {
+        boolean hasTriggered,
+        StopOptions stopOptions,
+        long extremePriceTicks) {
+
+    /** Returns the price at which an active trailing stop fires now, if that is known, and otherwise {@code triggerPriceTicks}. */
+    public long computeFiringPriceTicks() {
+        int sign = triggerKind == TriggerKind.MARK_AT_OR_ABOVE ? 1 : -1;
+        return extremePriceTicks == 0
+                ? triggerPriceTicks
+                : extremePriceTicks
+                        + sign * StopPrices.computeCallbackTicks(extremePriceTicks, stopOptions.callbackPpm());
+    }
+
     /** Returns 0 for a market order, whose {@code priceTicks} can be the edge of the price band. */
     public long getLimitPriceTicks() {
         return isMarket ? 0 : priceTicks;
@@ -114,7 +128,9 @@ public record OrderState(
                 requestedLots,
                 selfTradeMode,
                 triggerKind,
-                hasTriggered);
+                hasTriggered,
+                stopOptions,
+                extremePriceTicks);
     }
 
     /** Returns the order after an event, which omits its creation time, requested lots and self-trade mode. */
@@ -141,7 +157,9 @@ public record OrderState(
                 0,
                 SelfTradeMode.NULL_VAL,
                 event.triggerKind(),
-                event.hasTriggered() == Flag.YES);
+                event.hasTriggered() == Flag.YES,
+                StopOptions.decodeOptions(event.stopFlags(), event.callbackPpm()),
+                0);
     }
 
     /** Adds the orders of an {@code OrdersReply} to {@code orders}, and returns the next cursor, empty at the end. */
@@ -170,7 +188,9 @@ public record OrderState(
                     order.requestedLots(),
                     order.selfTrade(),
                     order.triggerKind(),
-                    order.hasTriggered() == Flag.YES));
+                    order.hasTriggered() == Flag.YES,
+                    StopOptions.decodeOptions(order.stopFlags(), order.callbackPpm()),
+                    order.extremePriceTicks()));
         }
         byte[] cursor = new byte[reply.cursorLength()];
         reply.getCursor(cursor, 0, cursor.length);

@@ -1,8 +1,5 @@
 package com.lucerna.exchange.protocol;
 
-import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
-import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
-
 /** Where a request may appear. The schemas reserve a range of template ids for each role. */
 public enum MessageRole {
     COMMAND(1, 19),
@@ -14,6 +11,8 @@ public enum MessageRole {
 
     private static final int FIRST_EXTRA_COMMAND_ID = 41;
     private static final int LAST_EXTRA_COMMAND_ID = 49;
+    private static final int FIRST_LATER_COMMAND_ID = 65;
+    private static final int LAST_LATER_COMMAND_ID = 69;
     private static final int FIRST_ADMIN_QUERY_ID = 96;
     private static final int LAST_ADMIN_QUERY_ID = 99;
 
@@ -28,9 +27,7 @@ public enum MessageRole {
     boolean includesTemplate(int templateId) {
         return (templateId >= firstTemplateId && templateId <= lastTemplateId)
                 || (this == COMMAND && templateId >= FIRST_EXTRA_COMMAND_ID && templateId <= LAST_EXTRA_COMMAND_ID)
-                || (this == COMMAND
-                        && (templateId == OwnerRequestDecoder.TEMPLATE_ID
-                                || templateId == WithdrawOnceDecoder.TEMPLATE_ID))
+                || (this == COMMAND && templateId >= FIRST_LATER_COMMAND_ID && templateId <= LAST_LATER_COMMAND_ID)
                 || (this == QUERY && templateId >= FIRST_ADMIN_QUERY_ID && templateId <= LAST_ADMIN_QUERY_ID);
     }
 }

@@ -96,7 +96,7 @@ final class SchemaEvolutionTest {
                 .replaceFirst(
                         "(?s)(name=\"Withdraw\".*?)(</sbe:message>)",
                         "$1<field name='added' id='900' type='Flag'" + since + "/>$2"
-                                + "<sbe:message name='Added' id='19'" + since + "/>")
+                                + "<sbe:message name='Added' id='65'" + since + "/>")
                 .replaceFirst(
                         "(?s)(name=\"MarketMode\".*?)</enum>",
                         "$1<validValue name='ADDED'" + since + ">100</validValue></enum>")
@@ -116,7 +116,7 @@ final class SchemaEvolutionTest {
     void changesTheHeadersOfExtendedMessagesOnly() throws Exception {
         for (int templateId = 0; templateId < 256; templateId++) {
             int header = (int) callNextBuild("MessageWriter", "getHeader", templateId);
-            if (List.of((short) 19, WithdrawEncoder.TEMPLATE_ID, OrdersReplyEncoder.TEMPLATE_ID)
+            if (List.of((short) 65, WithdrawEncoder.TEMPLATE_ID, OrdersReplyEncoder.TEMPLATE_ID)
                     .contains((short) templateId)) {
                 assertThat(header >>> 24).isEqualTo(NEXT);
             } else {
@@ -139,9 +139,9 @@ final class SchemaEvolutionTest {
         extended[withdraw.length] = 2;
         assertThat(listAcceptingVersions(MessageRole.COMMAND, extended)).isEmpty();
 
-        assertThat(listAcceptingVersions(MessageRole.COMMAND, new byte[] {0, 19, 1, NEXT}))
+        assertThat(listAcceptingVersions(MessageRole.COMMAND, new byte[] {0, 65, 1, NEXT}))
                 .containsExactly(NEXT);
-        assertThat(listAcceptingVersions(MessageRole.COMMAND, new byte[] {0, 19, 1, CURRENT}))
+        assertThat(listAcceptingVersions(MessageRole.COMMAND, new byte[] {0, 65, 1, CURRENT}))
                 .isEmpty();
 
         byte[] setMode = encodeMessage(new SetMarketModeEncoder(), command -> command.mode(MarketMode.HALTED));
@@ -187,9 +187,9 @@ final class SchemaEvolutionTest {
         assertThat(Arrays.copyOf(records, length))
                 .isEqualTo(encodeRecords(encodeCurrentReply(), unchanged, encodeCurrentReply()));
 
-        var added = new UnsafeBuffer(new byte[] {0, 19, 1, NEXT});
+        var added = new UnsafeBuffer(new byte[] {0, 65, 1, NEXT});
         assertThatThrownBy(() -> callNextBuild("MessageVersions", "downgradeMessage", added, 0, 4, CURRENT))
-                .hasMessage("templateId=19 does not exist in version=" + CURRENT);
+                .hasMessage("templateId=65 does not exist in version=" + CURRENT);
     }
 
     private static byte[] encodeCurrentReply() {

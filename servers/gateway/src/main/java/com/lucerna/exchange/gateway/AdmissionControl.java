@@ -19,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.OrderFlagsDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
@@ -89,7 +90,9 @@ final class AdmissionControl {
                     SetDeadManSwitchDecoder.TEMPLATE_ID -> CommandClass.RISK_REDUCING;
             case MassQuoteDecoder.TEMPLATE_ID ->
                 length == EMPTY_MASS_QUOTE_BYTES ? CommandClass.RISK_REDUCING : CommandClass.NORMAL;
-            case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
+            case PlaceOrderDecoder.TEMPLATE_ID,
+                    PlaceConditionalOrderDecoder.TEMPLATE_ID,
+                    PlaceStopOrderDecoder.TEMPLATE_ID ->
                 OrderFlagsDecoder.reduceOnly(getOrderFlags(buffer, offset, length))
                                 && !client.getBudget().isReduceOnlyLimited(nowNs)
                         ? CommandClass.RISK_REDUCING

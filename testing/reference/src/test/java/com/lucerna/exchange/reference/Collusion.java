@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
@@ -155,6 +156,20 @@ final class Collusion implements AutoCloseable {
                         .mapToObj(amount -> Commands.encodeAdjustMargin(marketId, sign * amount))
                         .toList();
         driver.executeInputs(driver.encodeNextRequests(draws.pickElement(colluderIds), commands));
+    }
+
+    /** Gives a colluder a stop that closes its position when the others steer the last price by a tick. */
+    void placeStop() {
+        var order = new OrderRequest(draws.pickElement(MARKET_IDS), draws.pickOne(Side.BUY, Side.SELL), 0, 0);
+        order.isStop = true;
+        order.isMarket = true;
+        order.isReduceOnly = true;
+        order.endsWithPosition = true;
+        order.closesPosition = true;
+        order.followsLastPrice = true;
+        order.callbackPpm = 1;
+        order.triggerKind = draws.pickOne(TriggerKind.MARK_AT_OR_ABOVE, TriggerKind.MARK_AT_OR_BELOW);
+        driver.sendCommand(draws.pickElement(colluderIds), order.encodeCommand());
     }
 
     long countIsolatedPositions() {

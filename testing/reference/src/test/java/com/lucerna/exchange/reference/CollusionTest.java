@@ -98,7 +98,7 @@ final class CollusionTest {
     }
 
     @Test
-    void colludersGainNothingFromIsolatedMargin() {
+    void colludersGainNothingFromIsolatedMarginOrPositionStops() {
         assertThat(streamSeeds()
                         .filter(seed -> seed % 2 == 1)
                         .filter(seed -> findsProfit(
@@ -107,6 +107,7 @@ final class CollusionTest {
                                 /* actsDuringGrace= */ seed % 4 == 1,
                                 (collusion, _) -> {
                                     collusion.changeMargin();
+                                    collusion.placeStop();
                                     collusion.takeAction(/* movesIndex= */ false);
                                 })))
                 .isEmpty();
@@ -128,6 +129,7 @@ final class CollusionTest {
             collusion.enableExchangeWithdrawals();
             for (int index = 0; index < ACTION_COUNT; index++) {
                 collusion.changeMargin();
+                collusion.placeStop();
                 collusion.takeAction(/* movesIndex= */ true);
                 collusion.checkClaims();
                 positionCount += collusion.countIsolatedPositions();

@@ -278,6 +278,40 @@ final class CommandGenerator {
         return Commands.encodeAmend(orderId, clientOrderId, quantityLots, priceTicks);
     }
 
+    /** Returns a {@code PlaceStopOrder} whose terms usually fit together, and which usually reduces one of {@code positions}. */
+    EncodedMessage drawStopOrder(long nowMs, List<Map.Entry<Integer, Side>> positions) {
+        OrderRequest order = drawOrder(nowMs);
+        if (!positions.isEmpty() && draws.drawChance(0.8)) {
+            Map.Entry<Integer, Side> exit = draws.pickElement(positions);
+            order.marketId = exit.getKey();
+            order.side = exit.getValue();
+        }
+        SimulatedMarket market = markets.stream()
+                .filter(candidate -> candidate.id == order.marketId)
+                .findAny()
+                .orElse(markets.getFirst());
+        boolean isAbove = draws.drawChance(0.5);
+        order.isStop = true;
+        order.isPostOnly &= draws.drawChance(0.1);
+        order.followsLastPrice = draws.drawChance(0.5);
+        order.isPriceProtected = draws.drawChance(0.25);
+        order.closesPosition = draws.drawChance(0.3);
+        order.endsWithPosition = draws.drawChance(order.closesPosition ? 0.97 : 0.4);
+        order.isReduceOnly |= order.endsWithPosition && draws.drawChance(0.97);
+        order.callbackPpm =
+                draws.drawChance(0.4) ? draws.distortInt(draws.pickOne(1, 500, 5_000, 50_000, 999_999, 1_000_000)) : 0;
+        order.isMarket = draws.drawChance(order.closesPosition || order.callbackPpm != 0 ? 0.97 : 0.6);
+        order.quantityLots = order.closesPosition && draws.drawChance(0.97) ? 0 : drawLots(market);
+        order.priceTicks = drawPrice(market, order.side);
+        order.triggerKind = draws.drawChance(0.02)
+                ? TriggerKind.NONE
+                : isAbove ? TriggerKind.MARK_AT_OR_ABOVE : TriggerKind.MARK_AT_OR_BELOW;
+        order.triggerPriceTicks = order.callbackPpm != 0 && draws.drawChance(0.5)
+                ? 0
+                : drawPrice(market, isAbove == (order.callbackPpm == 0) ? Side.SELL : Side.BUY);
+        return order.encodeCommand();
+    }
+
     EncodedMessage drawMarginCommand() {
         int marketId = drawMarketId(0.01);
         return switch (draws.drawInt(0, 9)) {

@@ -100,6 +100,7 @@ final class DifferentialTest {
                                 ResultCode.POSITION_LIMIT_EXCEEDED,
                                 ResultCode.QUOTES_FROZEN,
                                 ResultCode.POSITION_OPEN,
+                                OrderReason.POSITION_CLOSED,
                                 ResultCode.ORDERS_OPEN,
                                 ResultCode.MARGIN_MODE,
                                 MarginReason.SETTING,

@@ -21,6 +21,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputEncoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
@@ -54,7 +55,7 @@ final class RandomHistory {
     /** Seeds from this value on also draw the commands of owners and fee tiers, and need rules version 5. */
     static final long OWNER_SEED_OFFSET = 9_000_000_000L;
 
-    /** Seeds from this value on also draw leverages and isolated margin. */
+    /** Seeds from this value on also draw leverages, isolated margin and the terms of {@code PlaceStopOrder}. */
     static final long MARGIN_SEED_OFFSET = 20_000_000_000L;
 
     /** Seeds from this value on also draw the commands of market makers. */
@@ -431,6 +432,15 @@ final class RandomHistory {
     private EncodedMessage drawTradingCommand(Client client) {
         if (hasMargins && draws.drawChance(position < 60 ? 0.4 : 0.08)) {
             return generator.drawMarginCommand();
+        }
+        if (hasMargins && draws.drawChance(0.2)) {
+            List<Map.Entry<Integer, Side>> exits = new ArrayList<>();
+            if (executor.answerQuery(client.accountId, Queries.ACCOUNT).createDecoder()
+                    instanceof AccountReplyDecoder account) {
+                account.positions()
+                        .forEach(row -> exits.add(Map.entry(row.marketId(), row.lots() > 0 ? Side.SELL : Side.BUY)));
+            }
+            return generator.drawStopOrder(timeMs, exits);
         }
         if (hasMakers && draws.drawChance(hasMargins ? 0.1 : 0.35)) {
             executor.answerQuery(client.accountId, QuoteMessages.encodeGroupQuery(draws.pickOne(0, 0, 15, 16)));

@@ -115,7 +115,8 @@ public final class OrderCommand implements Subcommand {
         @Override
         int runCommand(ExchangeClient client) {
             MarketDirectory markets = MarketDirectory.read(client);
-            var table = new TextTable("ORDER", "MARKET", "SIDE", "PRICE", "QUANTITY", "FILLED", "STATUS", "CLIENT_ID");
+            var table = new TextTable(
+                    "ORDER", "MARKET", "SIDE", "PRICE", "QUANTITY", "FILLED", "STATUS", "CLIENT_ID", "TRIGGER");
             for (OrderState order : client.getOpenOrders(markets.getMarketFilter(symbol))) {
                 MarketParameters market = markets.getMarket(order.marketId());
                 table.addRow(
@@ -126,7 +127,8 @@ public final class OrderCommand implements Subcommand {
                         market.toQuantity(order.quantityLots()),
                         market.toQuantity(order.filledLots()),
                         order.status(),
-                        order.clientOrderId());
+                        order.clientOrderId(),
+                        order.triggerPriceTicks() == 0 ? "" : market.toPrice(order.computeFiringPriceTicks()));
             }
             table.print(getOutput());
             return 0;

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
 import org.agrona.DirectBuffer;
 
 /**
@@ -59,7 +60,9 @@ public final class SubmissionOrder {
 
     private static BatchKind classifyCommand(DirectBuffer buffer, int itemOffset) {
         return switch (Messages.getTemplateId(buffer, itemOffset + MessageList.LENGTH_BYTES)) {
-            case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID -> BatchKind.PLACEMENT;
+            case PlaceOrderDecoder.TEMPLATE_ID,
+                    PlaceConditionalOrderDecoder.TEMPLATE_ID,
+                    PlaceStopOrderDecoder.TEMPLATE_ID -> BatchKind.PLACEMENT;
             case CancelOrderDecoder.TEMPLATE_ID,
                     CancelMatchingOrderDecoder.TEMPLATE_ID,
                     MassCancelDecoder.TEMPLATE_ID -> BatchKind.CANCELLATION;

@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -86,7 +87,7 @@ public final class InvariantChecker {
         checkTrue(
                 "isTriggerCandidate",
                 market.id,
-                !market.hasReachedTrigger() || state.markets.triggerCandidates.containsMarket(market));
+                !market.triggers.hasReachedOrder() || state.markets.triggerCandidates.containsMarket(market));
         checkBook(market, Sides.BUY);
         checkBook(market, Sides.SELL);
     }
@@ -237,7 +238,17 @@ public final class InvariantChecker {
                 orderId,
                 OrderRecord.getStatus(order),
                 OrderRecord.isResting(order) ? OrderRecord.STATUS_OPEN : OrderRecord.STATUS_UNTRIGGERED);
-        checkTrue("hasRemainingLots", orderId, OrderRecord.getRemainingLots(order) > 0);
+        long extension = state.knownOrders.getExtension(order);
+        if (OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.ENDS_WITH_POSITION)
+                && !state.openOrders.isVoided(order)) {
+            checkTrue("hasTiedPosition", orderId, Sides.getReducibleLots(PositionRecord.LOTS.get(position), side) > 0);
+        }
+        checkTrue(
+                "hasRemainingLots",
+                orderId,
+                OrderRecord.getRemainingLots(order) > 0
+                        || (OrderRecord.QUANTITY_LOTS.get(order) == 0
+                                && OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.CLOSE_POSITION)));
         checkEqual("idIndexEntry", orderId, state.knownOrders.orderById.findRecord(orderId), order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
             long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);

@@ -51,6 +51,9 @@ public final class EngineLimits {
 
     public static final int MAX_REDUCE_ONLY_ORDERS = 32;
     public static final int MAX_UNTRIGGERED_ORDERS = 1_024;
+
+    /** It bounds the removals that follow the close of a position. */
+    public static final int MAX_TIED_ORDERS = 32;
     /** Under memory pressure, the limit of both kinds for a position whose account has its reserved orders. */
     public static final int MAX_PROTECTIVE_ORDERS = 4;
 

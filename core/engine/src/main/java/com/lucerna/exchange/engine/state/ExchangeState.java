@@ -14,9 +14,9 @@ import org.agrona.UnsafeApi;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState implements Cloneable {
-    /** For each open order an expiry, a voided side twice, and a deferral; timers. */
+    /** For each open order an expiry, a voided side twice, a deferral and a tie to its position; timers. */
     private static final int MAX_TREE_NODE_COUNT =
-            4 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_POSITIONS + EngineLimits.MAX_SESSIONS;
+            5 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_POSITIONS + EngineLimits.MAX_SESSIONS;
 
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
 
@@ -112,7 +112,10 @@ public final class ExchangeState implements Cloneable {
     /** Returns the earliest rules version that can hold the state without a loss. */
     public int getMinRulesVersion() {
         // Every sub-account, created key and risk control comes from a key with one of these scopes.
-        if (sessions.hasOwnerScopes || feeTiers.table.getRecordCount() > 0 || !marginSettings.isEmpty()) {
+        if (sessions.hasOwnerScopes
+                || feeTiers.table.getRecordCount() > 0
+                || !marginSettings.isEmpty()
+                || GlobalRecord.HAS_STOP_TERMS.get(global) != 0) {
             return RulesVersion.V5;
         }
         IdLimits limits = IdLimits.BEFORE_V5;

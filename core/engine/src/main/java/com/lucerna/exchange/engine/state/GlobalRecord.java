@@ -99,8 +99,11 @@ public final class GlobalRecord {
     /** The same for the next scanning phase. */
     public static final Field.Uint8 REQUESTED_SCAN_LEVEL = LAYOUT.addUint8("requestedScanLevel");
 
+    /** Whether an order with stop flags or a callback has ever been accepted. Earlier rules cannot hold one. */
+    public static final Field.Uint8 HAS_STOP_TERMS = LAYOUT.addUint8("hasStopTerms");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V5, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
+            .introduceFields(RulesVersion.V5, HAS_STOP_TERMS, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(
                     RulesVersion.V5,
                     INSURANCE_CAP_PPM,

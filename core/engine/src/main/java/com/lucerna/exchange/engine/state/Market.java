@@ -2,10 +2,8 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.memory.Field;
-import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
 
 /** A listed market: its {@link MarketRecord} and what is derived from it and from its orders. */
 public final class Market {
@@ -17,7 +15,9 @@ public final class Market {
     /** The value of one lot at one tick. */
     public final long unit;
 
-    /** The untriggered orders that are deferred, and so in neither trigger index. */
+    public final MarketTriggers triggers;
+
+    /** The untriggered orders that are deferred, and so not among the {@link #triggers}. */
     int deferredOrderCount;
 
     /** The key of this market in the index of live times in {@link Markets}. */
@@ -26,8 +26,7 @@ public final class Market {
     private final Table table;
     private final BookSide bids;
     private final BookSide asks;
-    private final SortedIndex risingTriggers;
-    private final SortedIndex fallingTriggers;
+
     private final MarketSet triggerCandidates;
     private final BinomialHeap longQueue;
     private final BinomialHeap shortQueue;
@@ -60,8 +59,7 @@ public final class Market {
         id = MarketRecord.MARKET_ID.get(record);
         unit = MarketRecord.computeUnit(
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
-        risingTriggers = new SortedIndex(treeNodes);
-        fallingTriggers = new SortedIndex(treeNodes);
+        triggers = new MarketTriggers(record, treeNodes);
         longQueue = new BinomialHeap(queueNodes);
         shortQueue = new BinomialHeap(queueNodes);
     }
@@ -74,20 +72,9 @@ public final class Market {
         return side == Sides.BUY ? bids : asks;
     }
 
-    /** Returns the untriggered orders of one kind that are not deferred. The key is (trigger price times the kind's sign, order id). */
-    public SortedIndex getTriggers(int triggerKind) {
-        return getTriggerSign(triggerKind) > 0 ? risingTriggers : fallingTriggers;
-    }
-
-    /** Returns whether the mark has reached the price of an order in a trigger index. */
-    public boolean hasReachedTrigger() {
-        return (!risingTriggers.isEmpty() && risingTriggers.getFirstMajor() <= getMarkTicks())
-                || (!fallingTriggers.isEmpty() && fallingTriggers.getFirstMajor() <= -getMarkTicks());
-    }
-
     /** Must follow each move of the mark, and each addition to a trigger index. */
     void checkTriggers() {
-        if (hasReachedTrigger()) {
+        if (triggers.hasReachedOrder()) {
             triggerCandidates.addMarket(this);
         }
     }
@@ -103,11 +90,6 @@ public final class Market {
                         | MarketRecord.PREVIOUS_MARGIN_PPM.get(record)
                         | MarketRecord.REQUESTED_QUEUES.get(record))
                 != 0;
-    }
-
-    /** Returns +1 for a trigger at or above its price, and -1 for one at or below. */
-    public static long getTriggerSign(int triggerKind) {
-        return triggerKind == TriggerKind.MARK_AT_OR_ABOVE.value() ? 1 : -1;
     }
 
     /**
@@ -142,7 +124,7 @@ public final class Market {
     }
 
     boolean hasUntriggeredOrders() {
-        return deferredOrderCount > 0 || !risingTriggers.isEmpty() || !fallingTriggers.isEmpty();
+        return deferredOrderCount > 0 || !triggers.isEmpty();
     }
 
     /** Returns whether the market is settling or delisted. */

@@ -19,13 +19,15 @@ public final class Markets {
     /** A worker of a parallel window has the markets of whole shards. No result depends on this number. */
     public static final int SHARD_COUNT = 128;
     /** For each open order a trigger or a live-order entry, and the level pages. */
-    private static final int MAX_BOOK_NODE_COUNT = EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_PRICE_LEVELS;
+    private static final int MAX_BOOK_NODE_COUNT = 2 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_PRICE_LEVELS;
 
     public final Table table;
     /** Includes every market that {@link Market#hasScanState has scan state}. */
     public final MarketSet changedMarkets;
-    /** Includes every market that {@link Market#hasReachedTrigger has a reached trigger}. */
+    /** Includes every market that {@link MarketTriggers#hasReachedOrder has a reached trigger}. */
     public final MarketSet triggerCandidates;
+
+    private boolean hasMovedLastPrice;
 
     private final Table orders;
     private final long ordersAddress;
@@ -98,10 +100,26 @@ public final class Markets {
         return listedMarkets;
     }
 
-    /** Returns the markets whose mark has reached a trigger price, by id. The caller must not modify the array. */
+    /** Returns the markets whose mark or last price has reached a trigger price, by id. The caller must not modify the array. */
     public Market[] listTriggeredMarkets() {
-        triggerCandidates.retainMarkets(Market::hasReachedTrigger);
+        triggerCandidates.retainMarkets(market -> market.triggers.hasReachedOrder());
         return triggerCandidates.listMarkets();
+    }
+
+    /** Records the price of a trade in the book of a writable market. */
+    public void setLastPrice(Market market, int priceTicks) {
+        MarketRecord.LAST_PRICE_TICKS.set(market.record, priceTicks);
+        if (market.triggers.followsLastPrice()) {
+            market.checkTriggers();
+            hasMovedLastPrice = true;
+        }
+    }
+
+    /** Returns whether a last price that a trigger follows has been set since the previous call. */
+    public boolean takeLastPriceMove() {
+        boolean hasMoved = hasMovedLastPrice;
+        hasMovedLastPrice = false;
+        return hasMoved;
     }
 
     public void pruneChangedMarkets() {

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
  * indexes of expiries, triggers and voided orders. It emits no events.
  */
 public final class OpenOrders {
+    public final TiedOrders tiedOrders;
     private final KnownOrders knownOrders;
     private final OwnedOrders ownedOrders;
     private final StopSides stopSides;
@@ -79,6 +80,7 @@ public final class OpenOrders {
         voidedSides = new SortedIndex(treeNodes);
         voidedSidesByMarket = new SortedIndex(treeNodes);
         deferredTriggers = new SortedIndex(treeNodes);
+        tiedOrders = new TiedOrders(orders, treeNodes);
     }
 
     public long getPosition(long order) {
@@ -392,8 +394,22 @@ public final class OpenOrders {
     }
 
     public boolean isTriggerReached(long order, Market market) {
-        int triggerKind = OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order));
-        return getTriggerKey(order) <= Market.getTriggerSign(triggerKind) * market.getMarkTicks();
+        return market.triggers.isFiringPriceReached(knownOrders.getExtension(order));
+    }
+
+    /** Makes the present price the extreme of a trailing stop that is not deferred. */
+    public void followPrice(long order, Market market) {
+        long extension = knownOrders.getExtension(order);
+        market.triggers.removeOrder(extension);
+        knownOrders.extensions.prepareWrite(extension);
+        OrderExtensionRecord.EXTREME_TICKS.set(
+                extension, market.triggers.getPriceTicks(MarketTriggers.getSlot(extension)));
+        market.triggers.addOrder(extension, orders.getIndex(order));
+    }
+
+    private boolean isTied(long order) {
+        return OrderExtensionRecord.hasStopFlag(
+                knownOrders.getExtension(order), OrderExtensionRecord.ENDS_WITH_POSITION);
     }
 
     boolean hasUntriggeredRemainder() {
@@ -401,11 +417,14 @@ public final class OpenOrders {
     }
 
     private void indexTrigger(long order, Market market) {
+        if (isTied(order)) {
+            tiedOrders.addOrder(order, getPosition(order));
+        }
         markets.untriggeredOrderCount.addAmount(1);
         untriggeredRemainderCount.addAmount(Long.signum(OrderRecord.FILLED_LOTS.get(order)));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
-            getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
+            market.triggers.addOrder(knownOrders.getExtension(order), orders.getIndex(order));
             market.checkTriggers();
         } else {
             synchronized (deferredTriggers) {
@@ -416,11 +435,14 @@ public final class OpenOrders {
     }
 
     private void unindexTrigger(long order, Market market) {
+        if (isTied(order)) {
+            tiedOrders.removeOrder(order, getPosition(order));
+        }
         markets.untriggeredOrderCount.addAmount(-1);
         untriggeredRemainderCount.addAmount(-Long.signum(OrderRecord.FILLED_LOTS.get(order)));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
-            getTriggers(order, market).removeEntry(getTriggerKey(order), orderId);
+            market.triggers.removeOrder(knownOrders.getExtension(order));
         } else {
             synchronized (deferredTriggers) {
                 deferredTriggers.removeEntry(getRetryRound(order), orderId);
@@ -677,15 +699,5 @@ public final class OpenOrders {
 
     private long getExpiryMs(long order) {
         return OrderExtensionRecord.EXPIRE_TIME_MS.get(knownOrders.getExtension(order));
-    }
-
-    private SortedIndex getTriggers(long order, Market market) {
-        return market.getTriggers(OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order)));
-    }
-
-    private long getTriggerKey(long order) {
-        long extension = knownOrders.getExtension(order);
-        return Market.getTriggerSign(OrderExtensionRecord.TRIGGER_KIND.get(extension))
-                * OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(extension);
     }
 }

@@ -47,6 +47,19 @@ public final class OrderExtensionRecord {
     /** The key that placed or last amended an order with a trigger. */
     public static final Field.Int32 KEY_ID = LAYOUT.addInt32("keyId");
 
+    public static final Field.Int32 CALLBACK_PPM = LAYOUT.addInt32("callbackPpm");
+
+    /** The best price that a trailing stop has followed, or 0 before its activation. */
+    public static final Field.Int32 EXTREME_TICKS = LAYOUT.addInt32("extremeTicks");
+
+    public static final Field.Uint8 STOP_FLAGS = LAYOUT.addUint8("stopFlags");
+
+    // The wire values of StopFlags.
+    public static final int LAST_PRICE = 1;
+    public static final int PRICE_PROTECT = 1 << 1;
+    public static final int ENDS_WITH_POSITION = 1 << 2;
+    public static final int CLOSE_POSITION = 1 << 3;
+
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ORDER_ID,
                     EXPIRE_TIME_MS,
@@ -58,7 +71,11 @@ public final class OrderExtensionRecord {
                     SESSION_ID,
                     GROUP_KEY,
                     GROUP_GENERATION,
-                    KEY_ID))
+                    KEY_ID,
+                    STOP_FLAGS,
+                    CALLBACK_PPM,
+                    EXTREME_TICKS))
+            .introduceFields(RulesVersion.V5, STOP_FLAGS, CALLBACK_PPM, EXTREME_TICKS)
             .introduceFields(RulesVersion.V5, KEY_ID, SESSION_ID, GROUP_KEY, GROUP_GENERATION)
             .introduceFields(RulesVersion.V4, DEFERRAL_DEADLINE_MS)
             .introduceFields(RulesVersion.V3, REQUESTED_LOTS, UPDATE_TIME_MS);
@@ -72,5 +89,13 @@ public final class OrderExtensionRecord {
                 || GROUP_KEY.get(extension) != 0
                 || REQUESTED_LOTS.get(extension) != 0
                 || UPDATE_TIME_MS.get(extension) != 0;
+    }
+
+    public static boolean hasStopFlag(long extension, int flag) {
+        return (STOP_FLAGS.get(extension) & flag) != 0;
+    }
+
+    public static boolean hasStopTerms(long extension) {
+        return (STOP_FLAGS.get(extension) | CALLBACK_PPM.get(extension)) != 0;
     }
 }

@@ -34,6 +34,7 @@ import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -130,6 +131,7 @@ final class CommandDispatcher {
             }
         };
         handlers[PlaceConditionalOrderDecoder.TEMPLATE_ID] = handlers[PlaceOrderDecoder.TEMPLATE_ID];
+        handlers[PlaceStopOrderDecoder.TEMPLATE_ID] = handlers[PlaceOrderDecoder.TEMPLATE_ID];
         handlers[MassQuoteDecoder.TEMPLATE_ID] = new Handler() {
             @Override
             ResultCode executeCommand(long session, int accountId, long message) {

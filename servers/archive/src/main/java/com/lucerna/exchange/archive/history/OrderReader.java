@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import com.lucerna.exchange.protocol.sbe.StopFlagsDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +127,14 @@ final class OrderReader {
                     .triggerKind(event.triggerKind())
                     .hasTriggered(event.hasTriggered())
                     .expireTimeMs(event.expireTimeMs());
+            StopFlagsDecoder stopFlags = event.stopFlags();
+            reply.buffer()
+                    .putByte(
+                            order.callbackPpm(event.callbackPpm())
+                                    .extremePriceTicks(0)
+                                    .stopFlags()
+                                    .offset(),
+                            (byte) (stopFlags == null ? 0 : stopFlags.getRaw()));
             order.createTimeMs(createTimeMs)
                     .updateTimeMs(OrderTimes.getUpdateTimeMs(row.number()))
                     .selfTrade(SelfTradeMode.NULL_VAL);

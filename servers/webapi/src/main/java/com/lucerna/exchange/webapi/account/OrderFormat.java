@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.StopOptions;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -28,14 +29,14 @@ public final class OrderFormat {
     private OrderFormat() {}
 
     public static ObjectNode formatOrder(OrderState order, Market market) {
-        ObjectNode reply = formatCommonFields(order, market, "time")
+        ObjectNode reply = formatCommonFields(order, market, "time", "priceRate")
                 .put("orderId", order.orderId())
                 .put("status", formatStatus(order))
                 .put("clientOrderId", order.clientOrderId())
                 .put("origQty", market.formatQuantity(order.quantityLots()))
                 .put("type", formatType(order))
                 .put("origType", formatType(order))
-                .put("stopPrice", market.formatPrice(order.triggerPriceTicks()));
+                .put("stopPrice", market.formatPrice(order.computeFiringPriceTicks()));
         return addExecution(reply, market, order.filledLots(), order.filledNotional());
     }
 
@@ -68,14 +69,14 @@ public final class OrderFormat {
 
     /** Writes an order with a trigger as an algo order. It keeps its id when it fires. */
     public static ObjectNode formatAlgoOrder(OrderState order, Market market) {
-        ObjectNode reply = formatCommonFields(order, market, "createTime")
+        ObjectNode reply = formatCommonFields(order, market, "createTime", "callbackRate")
                 .put("algoId", order.orderId())
                 .put("clientAlgoId", order.clientOrderId())
                 .put("algoType", "CONDITIONAL")
                 .put("orderType", formatType(order))
                 .put("algoStatus", formatAlgoStatus(order))
                 .put("quantity", market.formatQuantity(order.quantityLots()))
-                .put("triggerPrice", market.formatPrice(order.triggerPriceTicks()))
+                .put("triggerPrice", market.formatPrice(order.computeFiringPriceTicks()))
                 .put("actualOrderId", hasFired(order) ? Long.toString(order.orderId()) : "")
                 .put("actualPrice", market.formatAveragePrice(order.filledNotional(), order.filledLots()))
                 .put("actualQty", market.formatQuantity(order.filledLots()));
@@ -87,7 +88,9 @@ public final class OrderFormat {
         return kind == FillKind.DELEVERAGE ? "adl_autoclose" : "autoclose-" + tradeId;
     }
 
-    private static ObjectNode formatCommonFields(OrderState order, Market market, String createTimeName) {
+    private static ObjectNode formatCommonFields(
+            OrderState order, Market market, String createTimeName, String callbackName) {
+        StopOptions stop = order.stopOptions();
         ObjectNode reply = Json.createObject()
                 .put("symbol", market.getSymbol())
                 .put("side", order.side().name())
@@ -95,12 +98,20 @@ public final class OrderFormat {
                 .put("price", market.formatPrice(order.getLimitPriceTicks()))
                 .put(
                         "timeInForce",
-                        order.isPostOnly() ? "GTX" : order.timeInForce().name())
+                        order.isPostOnly()
+                                ? "GTX"
+                                : stop.endsWithPosition() && order.timeInForce() != TimeInForce.GTD
+                                        ? "GTE_GTC"
+                                        : order.timeInForce().name())
                 .put("reduceOnly", order.isReduceOnly())
-                .put("closePosition", false)
+                .put("closePosition", stop.closesPosition())
                 .put("priceMatch", "NONE")
-                .put("priceProtect", false)
-                .put("workingType", "MARK_PRICE");
+                .put("priceProtect", stop.isPriceProtected())
+                .put("workingType", stop.followsLastPrice() ? "CONTRACT_PRICE" : "MARK_PRICE");
+        if (stop.isTrailing()) {
+            reply.put("activatePrice", market.formatPrice(order.triggerPriceTicks()))
+                    .put(callbackName, stop.getCallbackPercent().toPlainString());
+        }
         switch (order.selfTradeMode()) {
             case CANCEL_MAKER, CANCEL_TAKER, CANCEL_BOTH ->
                 reply.put(
@@ -151,6 +162,9 @@ public final class OrderFormat {
     }
 
     private static String formatType(OrderState order) {
+        if (order.stopOptions().isTrailing()) {
+            return "TRAILING_STOP_MARKET";
+        }
         if (order.triggerPriceTicks() == 0) {
             return order.isMarket() ? "MARKET" : "LIMIT";
         }

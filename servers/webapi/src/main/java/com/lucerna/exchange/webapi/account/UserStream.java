@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.StopOptions;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -61,6 +62,9 @@ public final class UserStream {
             Map.entry("priceMatch", "pm"),
             Map.entry("priceProtect", "pP"),
             Map.entry("goodTillDate", "gtd"),
+            Map.entry("activatePrice", "AP"),
+            Map.entry("priceRate", "cr"),
+            Map.entry("callbackRate", "cr"),
             Map.entry("algoId", "aid"),
             Map.entry("clientAlgoId", "caid"),
             Map.entry("algoType", "at"),
@@ -187,7 +191,9 @@ public final class UserStream {
                             0,
                             SelfTradeMode.NULL_VAL,
                             TriggerKind.NONE,
-                            false),
+                            false,
+                            StopOptions.NONE,
+                            0),
                     "TRADE",
                     fill);
         }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.protocol.StopPrices;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.webapi.call.Json;
 import java.math.BigDecimal;
@@ -91,18 +92,22 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                 .put(
                         "marketTakeBound",
                         Json.toFraction(parameters.priceBandPpm()).toPlainString())
+                .put(
+                        "triggerProtect",
+                        Json.toFraction(StopPrices.MAX_PROTECTED_DEVIATION_PPM).toPlainString())
                 .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))
                 .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()))
                 .put("baseAssetPrecision", Math.max(0, parameters.toQuantity(1).scale()))
                 .put("quotePrecision", Decimals.toCashAmount(1).scale());
-        Stream.of("LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET")
+        Stream.of("LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET", "TRAILING_STOP_MARKET")
                 .forEach(symbol.putArray("orderTypes")::add);
         symbol.putArray("timeInForce")
                 .add("GTC")
                 .add("IOC")
                 .add("FOK")
                 .add("GTX")
-                .add("GTD");
+                .add("GTD")
+                .add("GTE_GTC");
         ArrayNode filters = symbol.putArray("filters");
         filters.addObject()
                 .put("filterType", "PRICE_FILTER")

@@ -21,7 +21,9 @@ final class CcxtParameters {
             "stopPrice",
             "triggerPrice",
             "stopLossPrice",
-            "takeProfitPrice");
+            "takeProfitPrice",
+            "trailingPercent",
+            "trailingTriggerPrice");
 
     private CcxtParameters() {}
 
@@ -33,6 +35,15 @@ final class CcxtParameters {
                 parameters,
                 "clientOrderId",
                 parameters.getText("clientOrderId", "").equals(order.clientOrderId()));
+        if (parameters.has("trailingPercent")) {
+            checkObserved(
+                    parameters,
+                    "trailingPercent",
+                    parameters
+                                    .getDecimal("trailingPercent")
+                                    .compareTo(order.stopOptions().getCallbackPercent())
+                            == 0);
+        }
         checkObserved(parameters, "postOnly", !parameters.getFlag("postOnly") || order.isPostOnly());
         checkObserved(
                 parameters,
@@ -40,7 +51,8 @@ final class CcxtParameters {
                 parameters
                         .getText("selfTradePrevention", "")
                         .equalsIgnoreCase(parameters.getText("selfTradePreventionMode", "")));
-        for (String name : Set.of("stopPrice", "triggerPrice", "stopLossPrice", "takeProfitPrice")) {
+        for (String name :
+                Set.of("stopPrice", "triggerPrice", "stopLossPrice", "takeProfitPrice", "trailingTriggerPrice")) {
             if (!name.equals(dialect.triggerPriceName()) && parameters.has(name)) {
                 checkObserved(parameters, name, isTriggerObserved(name, parameters.getDecimal(name), market, order));
             }
@@ -52,6 +64,7 @@ final class CcxtParameters {
         boolean hasExpectedKind = switch (name) {
             case "stopLossPrice", "takeProfitPrice" ->
                 order.triggerKind() == OrderFormat.selectTriggerKind(order.side(), name.equals("takeProfitPrice"));
+            case "trailingTriggerPrice" -> order.stopOptions().isTrailing();
             default -> order.triggerKind() != TriggerKind.NONE;
         };
         return hasExpectedKind

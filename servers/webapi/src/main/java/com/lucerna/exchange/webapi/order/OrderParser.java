@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.order;
 
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.StopOptions;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
@@ -21,19 +22,22 @@ import java.util.stream.Stream;
 /** Reads a new order from the parameters of a call, as an {@link OrderState} without an id or a status. */
 final class OrderParser {
     /** The names that differ between {@code order} and {@code algoOrder}. */
-    record Dialect(String clientIdName, String triggerPriceName, Set<String> names) {
-        static final Dialect ORDER = new Dialect("newClientOrderId", "stopPrice");
-        static final Dialect ALGO_ORDER = new Dialect("clientAlgoId", "triggerPrice");
+    record Dialect(String clientIdName, String triggerPriceName, String activationPriceName, Set<String> names) {
+        static final Dialect ORDER = new Dialect("newClientOrderId", "stopPrice", "activationPrice");
+        static final Dialect ALGO_ORDER = new Dialect("clientAlgoId", "triggerPrice", "activatePrice");
 
-        private Dialect(String clientIdName, String triggerPriceName) {
+        private Dialect(String clientIdName, String triggerPriceName, String activationPriceName) {
             this(
                     clientIdName,
                     triggerPriceName,
+                    activationPriceName,
                     Stream.concat(
                                     CcxtParameters.NAMES.stream(),
                                     Stream.of(
                                             clientIdName,
                                             triggerPriceName,
+                                            activationPriceName,
+                                            "callbackRate",
                                             "algoType",
                                             "symbol",
                                             "side",
@@ -54,7 +58,11 @@ final class OrderParser {
         }
     }
 
-    private record OrderType(boolean isMarket, boolean hasTrigger, boolean isTakeProfit) {}
+    private record OrderType(boolean isMarket, boolean hasTrigger, boolean isTakeProfit, boolean isTrailing) {
+        OrderType(boolean isMarket, boolean hasTrigger, boolean isTakeProfit) {
+            this(isMarket, hasTrigger, isTakeProfit, false);
+        }
+    }
 
     private static final Map<String, OrderType> TYPES = Map.of(
             "LIMIT",
@@ -68,22 +76,13 @@ final class OrderParser {
             "TAKE_PROFIT",
             new OrderType(false, true, true),
             "TAKE_PROFIT_MARKET",
-            new OrderType(true, true, true));
+            new OrderType(true, true, true),
+            "TRAILING_STOP_MARKET",
+            new OrderType(true, true, false, true));
 
     /** The parameters of which only one value is supported. */
-    private static final Map<String, String> FIXED_VALUES = Map.of(
-            "algoType",
-            "CONDITIONAL",
-            "positionSide",
-            "BOTH",
-            "workingType",
-            "MARK_PRICE",
-            "closePosition",
-            "FALSE",
-            "priceProtect",
-            "FALSE",
-            "priceMatch",
-            "NONE");
+    private static final Map<String, String> FIXED_VALUES =
+            Map.of("algoType", "CONDITIONAL", "positionSide", "BOTH", "priceMatch", "NONE");
 
     /** PO is CCXT's name. */
     private static final Set<String> POST_ONLY_NAMES = Set.of("GTX", "PO");
@@ -121,12 +120,20 @@ final class OrderParser {
         });
         OrderType type = parameters.getChoice("type", "", TYPES);
         Side side = parameters.getChoice("side", "", SIDES);
-        TimeInForce timeInForce = parameters.getChoice("timeInForce", type.isMarket() ? "IOC" : "GTC", TIMES_IN_FORCE);
+        StopOptions stop = parseStopOptions(parameters, type);
+        String defaultTimeInForce = type.isMarket() ? "IOC" : "GTC";
+        TimeInForce timeInForce = isTied(parameters)
+                ? TimeInForce.valueOf(defaultTimeInForce)
+                : parameters.getChoice("timeInForce", defaultTimeInForce, TIMES_IN_FORCE);
         if (!type.hasTrigger() && dialect.equals(Dialect.ALGO_ORDER)) {
             throw new ApiException(
                     ApiException.BAD_PARAMETER, "type=" + parameters.getText("type") + " is not conditional.");
         }
-        checkUsed(parameters, dialect.triggerPriceName(), type.hasTrigger());
+        checkUsed(parameters, dialect.triggerPriceName(), type.hasTrigger() && !type.isTrailing());
+        checkUsed(parameters, dialect.activationPriceName(), type.isTrailing());
+        checkUsed(parameters, "callbackRate", type.isTrailing());
+        checkUsed(parameters, "quantity", !stop.closesPosition());
+        String triggerName = type.isTrailing() ? dialect.activationPriceName() : dialect.triggerPriceName();
         checkUsed(parameters, "price", !type.isMarket());
         checkUsed(parameters, "goodTillDate", timeInForce == TimeInForce.GTD);
         var order = new OrderState(
@@ -136,15 +143,15 @@ final class OrderParser {
                 side,
                 timeInForce,
                 POST_ONLY_NAMES.contains(parameters.getText("timeInForce", "").toUpperCase(Locale.ROOT)),
-                parameters.getFlag("reduceOnly"),
+                parameters.getFlag("reduceOnly") || stop.endsWithPosition(),
                 type.isMarket(),
                 OrderStatus.NONE,
                 type.isMarket() ? 0 : market.getParameters().toTicks(parameters.getDecimal("price")),
-                market.getParameters().toLots(parameters.getDecimal("quantity")),
+                stop.closesPosition() ? 0 : market.getParameters().toLots(parameters.getDecimal("quantity")),
                 0,
                 0,
-                type.hasTrigger()
-                        ? market.getParameters().toTicks(parameters.getDecimal(dialect.triggerPriceName()))
+                type.hasTrigger() && (!type.isTrailing() || parameters.has(triggerName))
+                        ? market.getParameters().toTicks(parameters.getDecimal(triggerName))
                         : 0,
                 timeInForce == TimeInForce.GTD ? parameters.getLong("goodTillDate") : 0,
                 0,
@@ -153,9 +160,34 @@ final class OrderParser {
                 0,
                 parameters.getChoice("selfTradePreventionMode", "EXPIRE_MAKER", SELF_TRADE_MODES),
                 type.hasTrigger() ? OrderFormat.selectTriggerKind(side, type.isTakeProfit()) : TriggerKind.NONE,
-                false);
+                false,
+                stop,
+                0);
         CcxtParameters.checkTranslations(parameters, dialect, market, order);
         return order;
+    }
+
+    private static boolean isTied(Parameters parameters) {
+        return parameters.getText("timeInForce", "").equalsIgnoreCase("GTE_GTC");
+    }
+
+    /** Clients send {@code workingType} and {@code priceProtect} with any order, and they change nothing without a trigger. */
+    private static StopOptions parseStopOptions(Parameters parameters, OrderType type) {
+        boolean closesPosition = parameters.getFlag("closePosition");
+        if ((closesPosition && !(type.hasTrigger() && type.isMarket())) || (isTied(parameters) && !type.hasTrigger())) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER,
+                    "closePosition needs a conditional market order, and timeInForce=GTE_GTC a conditional order.");
+        }
+        var options = new StopOptions(
+                parameters.getChoice("workingType", "MARK_PRICE", Map.of("MARK_PRICE", false, "CONTRACT_PRICE", true)),
+                parameters.getFlag("priceProtect"),
+                closesPosition || isTied(parameters),
+                closesPosition,
+                type.isTrailing()
+                        ? StopOptions.toCallbackPpm("callbackRate", parameters.getDecimal("callbackRate"))
+                        : 0);
+        return type.hasTrigger() ? options : StopOptions.NONE;
     }
 
     /** Refuses a limit that this kind of order would not observe. */
@@ -174,6 +206,7 @@ final class OrderParser {
         return request.setExpireTimeMs(order.expireTimeMs())
                 .setTimeInForce(order.timeInForce())
                 .setTrigger(order.triggerKind(), order.triggerPriceTicks())
+                .setStopOptions(order.stopOptions())
                 .setPostOnly(order.isPostOnly())
                 .setReduceOnly(order.isReduceOnly())
                 .setSelfTradeMode(order.selfTradeMode())

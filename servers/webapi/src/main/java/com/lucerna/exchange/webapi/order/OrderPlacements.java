@@ -114,7 +114,9 @@ final class OrderPlacements {
                 result.orderId(), order.order().clientOrderId(), order.order().marketId());
         OrderState placed = order.order().withResult(result);
         // A result has no cut size of a cancelled order, and no reason before rules version 5.
+        // Nor does it have the activation price that the engine chose for a trailing stop.
         boolean isComplete = result.timeMs() != 0
+                && !(placed.stopOptions().isTrailing() && placed.triggerPriceTicks() == 0)
                 && (result.status() != OrderStatus.CANCELLED
                         || (!placed.isReduceOnly() && placed.findCancelReason().isPresent()));
         return isComplete

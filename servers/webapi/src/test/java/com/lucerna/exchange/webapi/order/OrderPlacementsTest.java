@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.client.StopOptions;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
@@ -40,7 +41,9 @@ class OrderPlacementsTest {
             0,
             SelfTradeMode.CANCEL_MAKER,
             TriggerKind.NONE,
-            false);
+            false,
+            StopOptions.NONE,
+            0);
 
     @ParameterizedTest
     @EnumSource

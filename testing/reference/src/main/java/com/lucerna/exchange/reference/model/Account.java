@@ -142,6 +142,14 @@ final class Account {
                 .filter(order -> order.market.id == market.id && order.status == OrderStatus.OPEN && !order.isVoided);
     }
 
+    Stream<Order> findTiedOrders(Market market, Side side) {
+        return openOrders.values().stream()
+                .filter(order -> order.endsWithPosition
+                        && order.status == OrderStatus.UNTRIGGERED
+                        && order.market.id == market.id
+                        && order.side == side);
+    }
+
     long computeOpenLots(Market market, Side side) {
         return findRestingOrders(market)
                 .filter(order -> order.side == side && !order.isReduceOnly)

@@ -147,9 +147,15 @@ final class EventWriter {
                 .triggerKind(order.triggerKind)
                 .hasTriggered(order.getTriggeredFlag())
                 .expireTimeMs(order.expireTimeMs)
+                .callbackPpm(order.callbackPpm)
                 .clientOrderId(order.clientOrderId);
         order.encodeFlags(event.flags());
-        emitRecord(OutputRecord.ROUTE_ACCOUNT, order.account.getHolder().id, event);
+        order.encodeStopFlags(event.stopFlags());
+        emitRecord(
+                OutputRecord.ROUTE_ACCOUNT,
+                order.account.getHolder().id,
+                event,
+                order.hasStopTerms() ? MessageVersions.LATEST : 2);
     }
 
     /** Emits the event of a fill of the market's latest trade. */

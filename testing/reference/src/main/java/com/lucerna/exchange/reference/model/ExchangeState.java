@@ -75,6 +75,7 @@ final class ExchangeState {
     long bankruptcyCount;
     long deleverageCount;
     boolean areWithdrawalsPaused;
+    boolean hasStopTerms;
     boolean isScanRequested;
     final ScanLevels scanLevels = new ScanLevels(this);
     boolean hasMemoryPressure;

@@ -39,6 +39,7 @@ import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
@@ -81,6 +82,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a message is well formed, by decoding it from a bounds-checked copy. */
 final class MessageValidator {
     private static final int DEFINED_ORDER_FLAGS = 0b111;
+    private static final int DEFINED_STOP_FLAGS = 0b1111;
     private static final int DEFINED_SCOPES = 0b1111111;
     private static final int VERSION_4_SCOPES = 0b11111;
     /** The generated decoders map every undefined enum value to a constant with this value. */
@@ -126,6 +128,7 @@ final class MessageValidator {
                 || decoder instanceof MassCancelSparingStopsDecoder
                 || decoder instanceof SetDeadManSwitchSparingStopsDecoder
                 || decoder instanceof SetInsuranceCapDecoder
+                || decoder instanceof PlaceStopOrderDecoder
                 || decoder instanceof SetLeverageDecoder
                 || decoder instanceof SetMarginModeDecoder
                 || decoder instanceof AdjustMarginDecoder
@@ -190,6 +193,7 @@ final class MessageValidator {
         return switch (decoder) {
             case PlaceOrderDecoder _,
                     PlaceConditionalOrderDecoder _,
+                    PlaceStopOrderDecoder _,
                     CancelOrderDecoder _,
                     AmendOrderDecoder _,
                     CancelMatchingOrderDecoder _,
@@ -228,6 +232,14 @@ final class MessageValidator {
                                 order.selfTrade().value());
             case PlaceConditionalOrderDecoder order ->
                 (order.flags().getRaw() & ~DEFINED_ORDER_FLAGS) == 0
+                        && areDefined(
+                                order.side().value(),
+                                order.timeInForce().value(),
+                                order.selfTrade().value(),
+                                order.triggerKind().value());
+            case PlaceStopOrderDecoder order ->
+                (order.flags().getRaw() & ~DEFINED_ORDER_FLAGS) == 0
+                        && (order.stopFlags().getRaw() & ~DEFINED_STOP_FLAGS) == 0
                         && areDefined(
                                 order.side().value(),
                                 order.timeInForce().value(),

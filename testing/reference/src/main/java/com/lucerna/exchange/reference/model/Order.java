@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.StopFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.List;
@@ -44,6 +45,12 @@ final class Order {
     long filledLots;
     long filledNotional;
     long triggerPriceTicks;
+    boolean followsLastPrice;
+    boolean isPriceProtected;
+    boolean endsWithPosition;
+    boolean closesPosition;
+    int callbackPpm;
+    long extremeTicks;
     boolean isFromWebApi;
     boolean isUnderPressure;
     long expireTimeMs;
@@ -108,10 +115,39 @@ final class Order {
         return !isMarket && (timeInForce == TimeInForce.GTC || timeInForce == TimeInForce.GTD);
     }
 
+    boolean hasStopTerms() {
+        return followsLastPrice || isPriceProtected || endsWithPosition || closesPosition || callbackPpm != 0;
+    }
+
+    long getFollowedTicks() {
+        return followsLastPrice && market.lastPriceTicks != 0 ? market.lastPriceTicks : market.markTicks;
+    }
+
+    /** Returns by how many ticks the followed price has passed {@code ticks} in the direction in which the order fires. */
+    long computeOvershoot(long ticks) {
+        return triggerKind == TriggerKind.MARK_AT_OR_ABOVE ? getFollowedTicks() - ticks : ticks - getFollowedTicks();
+    }
+
+    /** It is negative until the order's firing price is reached. */
+    long computeFiringOvershoot() {
+        if (callbackPpm == 0) {
+            return computeOvershoot(triggerPriceTicks);
+        }
+        return extremeTicks == 0
+                ? -1
+                : computeOvershoot(extremeTicks) - Math.max(1, extremeTicks * callbackPpm / 1_000_000);
+    }
+
+    /** It is negative unless a trailing stop has a price to follow. */
+    long computeTrailingOvershoot() {
+        if (callbackPpm == 0) {
+            return -1;
+        }
+        return extremeTicks == 0 ? -computeOvershoot(triggerPriceTicks) : -computeOvershoot(extremeTicks) - 1;
+    }
+
     boolean isTriggerReached() {
-        return triggerKind == TriggerKind.MARK_AT_OR_ABOVE
-                ? market.markTicks >= triggerPriceTicks
-                : market.markTicks <= triggerPriceTicks;
+        return computeFiringOvershoot() >= 0;
     }
 
     OrderStatus getVisibleStatus() {
@@ -134,5 +170,13 @@ final class Order {
 
     void encodeFlags(OrderFlagsEncoder flags) {
         flags.clear().postOnly(isPostOnly).reduceOnly(isReduceOnly).market(isMarket);
+    }
+
+    void encodeStopFlags(StopFlagsEncoder flags) {
+        flags.clear()
+                .lastPrice(followsLastPrice)
+                .priceProtect(isPriceProtected)
+                .endsWithPosition(endsWithPosition)
+                .closePosition(closesPosition);
     }
 }

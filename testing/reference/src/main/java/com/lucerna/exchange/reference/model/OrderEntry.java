@@ -18,7 +18,6 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.OrderRequest;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +58,9 @@ final class OrderEntry {
     Outcome placeOrder(Account account, Session session, OrderRequest request, EncodedMessage message) {
         boolean isImmediate = request.timeInForce == TimeInForce.IOC || request.timeInForce == TimeInForce.FOK;
         require(!request.isPostOnly || !(request.isMarket || isImmediate), ResultCode.MALFORMED);
+        require(!request.isStop || request.triggerKind != TriggerKind.NONE, ResultCode.MALFORMED);
+        require(request.isMarket || (request.callbackPpm == 0 && !request.closesPosition), ResultCode.MALFORMED);
+        require(request.endsWithPosition ? request.isReduceOnly : !request.closesPosition, ResultCode.MALFORMED);
         require(request.clientOrderId.matches("[!-~]{0,36}"), ResultCode.INVALID_CLIENT_ORDER_ID);
         Order duplicate = account.ordersByClientId.get(request.clientOrderId);
         if (duplicate != null) {
@@ -110,6 +112,9 @@ final class OrderEntry {
     }
 
     private Outcome enterOrder(Order order) {
+        if (order.callbackPpm != 0 && order.triggerPriceTicks == 0) {
+            order.triggerPriceTicks = order.getFollowedTicks();
+        }
         validateOrder(order);
         if (order.isReduceOnly && !order.clientOrderId.isEmpty() && state.hasRules(RulesVersion.V3)) {
             order.requestedLots = order.quantityLots;
@@ -120,6 +125,8 @@ final class OrderEntry {
             matching.executeOrder(order, OrderReason.PLACED, 0);
         } else {
             checkUntriggered(order);
+            order.extremeTicks = order.triggerPriceTicks == order.getFollowedTicks() ? order.triggerPriceTicks : 0;
+            state.hasStopTerms |= order.hasStopTerms();
             registry.registerOrder(order);
             order.status = OrderStatus.UNTRIGGERED;
             events.emitOrderEvent(order, OrderReason.PLACED);
@@ -140,6 +147,11 @@ final class OrderEntry {
         order.quantityLots = request.quantityLots;
         order.triggerPriceTicks = request.triggerPriceTicks;
         order.expireTimeMs = request.expireTimeMs;
+        order.followsLastPrice = request.followsLastPrice;
+        order.isPriceProtected = request.isPriceProtected;
+        order.endsWithPosition = request.endsWithPosition;
+        order.closesPosition = request.closesPosition;
+        order.callbackPpm = request.callbackPpm;
         return order;
     }
 
@@ -152,7 +164,9 @@ final class OrderEntry {
                 market.mode == MarketMode.OPEN || (market.mode == MarketMode.POST_ONLY && order.isPostOnly),
                 ResultCode.MARKET_MODE);
         require(
-                Arithmetic.isInRange(order.quantityLots, 1, market.parameters.maxOrderLots),
+                order.closesPosition
+                        ? order.quantityLots == 0
+                        : Arithmetic.isInRange(order.quantityLots, 1, market.parameters.maxOrderLots),
                 ResultCode.INVALID_QUANTITY);
         require(order.isMarket || market.isValidPrice(order.priceTicks), ResultCode.INVALID_PRICE);
         require(
@@ -161,7 +175,9 @@ final class OrderEntry {
         require(market.markTicks != 0, ResultCode.NO_MARK_PRICE);
         require(
                 hasTrigger
-                        ? market.isValidPrice(order.triggerPriceTicks) && !order.isTriggerReached()
+                        ? market.isValidPrice(order.triggerPriceTicks)
+                                && Arithmetic.isInRange(order.callbackPpm, 0, 999_999)
+                                && (order.computeOvershoot(order.triggerPriceTicks) >= 0) == (order.callbackPpm != 0)
                         : order.triggerPriceTicks == 0,
                 ResultCode.INVALID_TRIGGER);
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
@@ -178,6 +194,12 @@ final class OrderEntry {
 
     private void checkUntriggered(Order order) {
         state.ownership.checkOrder(order, order.keyId, order.quantityLots, 0);
+        if (order.endsWithPosition) {
+            require(
+                    order.account.getPosition(order.market).getReducibleLots(order.side) > 0,
+                    ResultCode.REDUCE_ONLY_WOULD_INCREASE);
+            require(order.account.findTiedOrders(order.market, order.side).count() < 32, ResultCode.LIMIT_EXCEEDED);
+        }
         if (state.hasRules(RulesVersion.V3)) {
             long untriggeredCount = order.account.openOrders.values().stream()
                     .filter(other -> other.market.id == order.market.id && other.status == OrderStatus.UNTRIGGERED)
@@ -200,7 +222,9 @@ final class OrderEntry {
         Market market = order.market;
         long priceTicks =
                 order.isMarket ? market.computeEdgePrice(order.side, market.parameters.priceBandPpm) : order.priceTicks;
-        long quantityLots = order.getRemainingLots();
+        long quantityLots = order.quantityLots == 0
+                ? order.account.getPosition(market).getReducibleLots(order.side)
+                : order.getRemainingLots();
         state.ownership.checkOrder(order, order.keyId, quantityLots, quantityLots);
         checkPriceBand(order, priceTicks);
         if (order.isReduceOnly) {
@@ -396,8 +420,24 @@ final class OrderEntry {
         return state.openOrders.values().stream()
                 .filter(order -> !order.isDeferred && isDue(order))
                 .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
+                        .thenComparing(order -> order.followsLastPrice)
                         .thenComparing(order -> order.triggerKind)
-                        .thenComparingLong(order -> -Math.abs(order.market.markTicks - order.triggerPriceTicks)))
+                        .thenComparingLong(order -> -order.computeFiringOvershoot()))
+                .toList();
+    }
+
+    /** Returns the trailing stops that have a price to follow, in the order in which they do. */
+    List<Order> findTrailingMoves() {
+        return state.openOrders.values().stream()
+                .filter(order -> order.computeTrailingOvershoot() >= 0
+                        && order.status == OrderStatus.UNTRIGGERED
+                        && !order.isDeferred
+                        && order.market.isLive(state.steadyMs)
+                        && !state.awaitsReports())
+                .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
+                        .thenComparing(order -> order.followsLastPrice)
+                        .thenComparing(order -> order.triggerKind, Comparator.reverseOrder())
+                        .thenComparingLong(order -> -order.computeTrailingOvershoot()))
                 .toList();
     }
 
@@ -423,18 +463,20 @@ final class OrderEntry {
 
     void fireTriggers() {
         int budget = TRIGGER_BUDGET;
-        List<Order> dueOrders = new ArrayList<>(findDueTriggers());
-        while (budget > 0 && !dueOrders.isEmpty()) {
+        findTrailingMoves().stream().limit(1_024).forEach(order -> order.extremeTicks = order.getFollowedTicks());
+        for (List<Order> dueOrders = findDueTriggers();
+                budget > 0 && !dueOrders.isEmpty();
+                dueOrders = findDueTriggers()) {
             Order order = dueOrders.stream()
                     .filter(due -> due.market.id > state.triggerCursor)
                     .findFirst()
                     .orElse(dueOrders.getFirst());
-            dueOrders.remove(order);
+
             state.triggerCursor = state.hasRules(RulesVersion.V3) ? order.market.id : 0;
             budget -= TRIGGER_COST + STEP_COST * fireTrigger(order);
         }
         for (Order order : findRetries()) {
-            if (budget > 0) {
+            if (budget > 0 && order.isOpen()) {
                 order.isDeferred = false;
                 if (!state.hasRules(RulesVersion.V5)) {
                     renewVersion4Deferral(order);
@@ -480,7 +522,11 @@ final class OrderEntry {
             registry.removeOrder(order, lapseReason.get());
             return 0;
         }
-        if (state.isOutdated(order.market) || state.hasOutdatedPosition(order.account)) {
+        Market market = order.market;
+        boolean isProtected = order.isPriceProtected
+                && market.lastPriceTicks != 0
+                && 20 * Math.abs(market.lastPriceTicks - market.markTicks) > market.markTicks;
+        if (isProtected || state.isOutdated(market) || state.hasOutdatedPosition(order.account)) {
             matching.deferOrder(order);
             return 0;
         }

@@ -141,6 +141,14 @@ final class OrderRegistry {
                 excessLots -= remainingLots;
             }
         }
+        for (Side side : List.of(Side.BUY, Side.SELL)) {
+            if (account.getPosition(market).getReducibleLots(side) == 0) {
+                account.findTiedOrders(market, side)
+                        .filter(order -> !order.isVoided)
+                        .toList()
+                        .forEach(order -> removeOrder(order, OrderReason.POSITION_CLOSED));
+            }
+        }
     }
 
     /** Returns the expired, voided and invalidated orders, in removal order. */

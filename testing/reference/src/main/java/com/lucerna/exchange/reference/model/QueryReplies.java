@@ -227,6 +227,7 @@ final class QueryReplies {
         OrdersReplyEncoder.OrdersEncoder rows = reply.ordersCount(orders.size());
         for (Order order : orders) {
             order.encodeFlags(rows.next().flags());
+            order.encodeStopFlags(rows.stopFlags());
             rows.orderId(order.id)
                     .marketId(order.market.id)
                     .side(order.side)
@@ -245,6 +246,8 @@ final class QueryReplies {
                     .selfTrade(order.selfTrade)
                     .triggerKind(order.triggerKind)
                     .hasTriggered(order.getTriggeredFlag())
+                    .callbackPpm(order.callbackPpm)
+                    .extremePriceTicks((int) order.extremeTicks)
                     .clientOrderId(order.clientOrderId);
         }
         return reply.putCursor(cursor, 0, cursor.length);

@@ -33,6 +33,7 @@ import com.lucerna.exchange.protocol.sbe.OwnerDepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResetQuoteProtectionDecoder;
@@ -178,6 +179,8 @@ public final class ReferenceEngine implements BatchExecutor {
                     orderEntry.placeOrder(authorizeTrading(key), session, OrderRequest.decodeCommand(command), message);
                 case PlaceConditionalOrderDecoder command ->
                     orderEntry.placeOrder(authorizeTrading(key), session, OrderRequest.decodeCommand(command), message);
+                case PlaceStopOrderDecoder command ->
+                    orderEntry.placeOrder(authorizeTrading(key), session, OrderRequest.decodeCommand(command), message);
                 case CancelOrderDecoder command -> orderEntry.cancelOrder(authorizeTrading(key), command);
                 case AmendOrderDecoder command -> orderEntry.amendOrder(authorizeTrading(key), command);
                 case CancelMatchingOrderDecoder command ->
@@ -261,6 +264,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 || registry.findLapsedOrders().findAny().isPresent()
                 || !orderEntry.findDueTriggers().isEmpty()
                 || !orderEntry.findRetries().isEmpty()
+                || !orderEntry.findTrailingMoves().isEmpty()
                 || riskScan.hasPendingWork()
                 || margins.findDueReleases().findAny().isPresent();
     }
@@ -282,6 +286,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public int getMinRulesVersion() {
         if (!state.ownership.tiers.isEmpty()
                 || !state.marginSettings.isEmpty()
+                || state.hasStopTerms
                 || state.keys.values().stream()
                         .anyMatch(key -> ScopesDecoder.risk(key.scopes()) || ScopesDecoder.manage(key.scopes()))) {
             return RulesVersion.V5;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -97,7 +98,7 @@ class RecordedDataTest {
         CommandRun.runCommand(directory, "diff", trace, trace).expectSuccess();
 
         var bytes = new UnsafeBuffer(Files.readAllBytes(trace));
-        int header = MessageWriter.getHeader(FillEventDecoder.TEMPLATE_ID);
+        int header = MessageWriter.getEarlierHeader(FillEventDecoder.TEMPLATE_ID, MessageVersions.FIRST);
         int fillOffset = IntStream.range(0, bytes.capacity() - Integer.BYTES)
                 .filter(offset -> bytes.getInt(offset, ByteOrder.LITTLE_ENDIAN) == header)
                 .findFirst()

@@ -132,13 +132,21 @@ public final class EntryChecks {
     }
 
     /** The checks of a new order with a trigger, which holds no margin until it fires. */
-    ResultCode checkUntriggered(OrderRequest request, long position, Market market) {
+    ResultCode checkUntriggered(OrderRequest request, long position, Market market, boolean isTied) {
         ResultCode code = risk.checkOrder(request, /* addedLots= */ 0, position, market);
         if (code != ResultCode.OK) {
             return code;
         }
         if (!state.getRules().limitsUntriggeredOrders()) {
             return ResultCode.OK;
+        }
+        if (isTied && Sides.getReducibleLots(PositionRecord.LOTS.get(position), request.getSide()) == 0) {
+            return ResultCode.REDUCE_ONLY_WOULD_INCREASE;
+        }
+        if (isTied
+                && state.openOrders.tiedOrders.countOrders(position, request.getSide())
+                        >= EngineLimits.MAX_TIED_ORDERS) {
+            return ResultCode.LIMIT_EXCEEDED;
         }
         int untriggeredCount = PositionRecord.UNTRIGGERED_COUNT.get(position);
         boolean isProtective = request.hasAttribute(OrderRecord.REDUCE_ONLY)

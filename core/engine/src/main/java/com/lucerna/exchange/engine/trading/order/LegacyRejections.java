@@ -5,7 +5,7 @@ import static com.lucerna.exchange.engine.state.IdempotencyTable.mixTerm;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
-import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ final class LegacyRejections {
 
     /** Snapshots hold the result, so this function is part of the rules. */
     static long hashTerms(long message, int attributes) {
-        boolean isConditional = WireFields.TEMPLATE_ID.get(message) == PlaceConditionalOrderDecoder.TEMPLATE_ID;
+        boolean isConditional = WireFields.TEMPLATE_ID.get(message) != PlaceOrderDecoder.TEMPLATE_ID;
         long triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
         long hash = mixTerm(
                 0, (long) WireFields.MARKET_ID.get(message) << Integer.SIZE | triggerKind << Short.SIZE | attributes);

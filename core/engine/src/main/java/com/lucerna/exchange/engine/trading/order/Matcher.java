@@ -4,7 +4,6 @@ import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -170,7 +169,7 @@ public final class Matcher {
         openOrders.fillOrder(maker, market, terms.lots, terms.priceTicks);
         int remainingLots = OrderRecord.getRemainingLots(maker);
         events.emitTradeEvent(terms, tradeKind, makerOrderId, takerOrderId, remainingLots);
-        MarketRecord.LAST_PRICE_TICKS.set(market.record, terms.priceTicks);
+        state.markets.setLastPrice(market, terms.priceTicks);
         ledger.applyFill(
                 terms, position, Sides.getOpposite(terms.takerSide), FillKind.MAKER, makerOrderId, terms.makerFee);
         int status = remainingLots == 0 ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_OPEN;

@@ -32,7 +32,7 @@ import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
 /** Places, cancels and amends orders. Each method takes the address of a well-formed message. */
@@ -57,8 +57,7 @@ public final class OrderCommands {
     private final AmendMatchingOrderDecoder amendMatching = new AmendMatchingOrderDecoder();
 
     // The conditions of the order that is being placed.
-    private int triggerKind;
-    private long triggerPriceTicks;
+    private final StopTerms stop = new StopTerms();
     private long expireTimeMs;
     private int ownerSessionId;
 
@@ -100,19 +99,20 @@ public final class OrderCommands {
     }
 
     public ResultCode placeOrder(long session, int accountId, long message) {
-        boolean isConditional = WireFields.TEMPLATE_ID.get(message) == PlaceConditionalOrderDecoder.TEMPLATE_ID;
-        triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
-        triggerPriceTicks = isConditional ? WireFields.TRIGGER_PRICE_TICKS.get(message) : 0;
+        boolean isConditional = WireFields.TEMPLATE_ID.get(message) != PlaceOrderDecoder.TEMPLATE_ID;
         expireTimeMs = isConditional ? WireFields.EXPIRE_TIME_MS.get(message) : 0;
-        ownerSessionId = SessionRecord.getOwnerId(session, triggerKind != 0);
+
         int attributes = OrderRecord.packAttributes(
                 WireFields.SIDE.get(message),
                 WireFields.TIME_IN_FORCE.get(message),
                 WireFields.FLAGS.get(message),
                 WireFields.SELF_TRADE.get(message));
-        if ((attributes & OrderRecord.POST_ONLY) != 0 && !OrderRecord.canRest(attributes)) {
+        stop.clearTerms();
+        if (((attributes & OrderRecord.POST_ONLY) != 0 && !OrderRecord.canRest(attributes))
+                || (isConditional && !stop.loadTerms(message, attributes))) {
             return ResultCode.MALFORMED;
         }
+        ownerSessionId = SessionRecord.getOwnerId(session, stop.triggerKind != 0);
         long clientOrderId = NO_RECORD;
         if (WireFields.hasText(message)) {
             clientOrderId = input.loadClientOrderId(message);
@@ -338,8 +338,8 @@ public final class OrderCommands {
                 && !(market.hasMode(MarketMode.POST_ONLY) && (attributes & OrderRecord.POST_ONLY) != 0)) {
             return ResultCode.MARKET_MODE;
         }
-        if (WireFields.QUANTITY_LOTS.get(message) < 1
-                || WireFields.QUANTITY_LOTS.get(message) > MarketRecord.MAX_ORDER_LOTS.get(market.record)) {
+        long lots = WireFields.QUANTITY_LOTS.get(message);
+        if (stop.closesPosition() ? lots != 0 : (lots < 1 || lots > MarketRecord.MAX_ORDER_LOTS.get(market.record))) {
             return ResultCode.INVALID_QUANTITY;
         }
         if ((attributes & OrderRecord.MARKET_ORDER) == 0 && !market.isValidPrice(WireFields.PRICE_TICKS.get(message))) {
@@ -353,11 +353,7 @@ public final class OrderCommands {
         if (market.getMarkTicks() == 0) {
             return ResultCode.NO_MARK_PRICE;
         }
-        boolean isValidTrigger = triggerKind == 0
-                ? triggerPriceTicks == 0
-                : market.isValidPrice(triggerPriceTicks)
-                        && Market.getTriggerSign(triggerKind) * (triggerPriceTicks - market.getMarkTicks()) > 0;
-        return isValidTrigger ? ResultCode.OK : ResultCode.INVALID_TRIGGER;
+        return stop.hasValidTrigger(market) ? ResultCode.OK : ResultCode.INVALID_TRIGGER;
     }
 
     private ResultCode checkAccount(int holderId, int tradingId, int attributes) {
@@ -368,7 +364,7 @@ public final class OrderCommands {
         int maxOpenOrders = AccountRecord.getMaxOpenOrders(account);
         boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account) >= maxOpenOrders
                 || markets.countOpenOrders() >= EngineLimits.MAX_OPEN_ORDERS;
-        boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
+        boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || stop.triggerKind != 0))
                 || knownOrders.isFull()
                 || ((attributes & OrderRecord.FROM_WEB_API) != 0
                         && knownOrders.isFullOfWebOrders(
@@ -384,8 +380,8 @@ public final class OrderCommands {
         }
         int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
         request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
-        if (triggerKind != 0) {
-            ResultCode code = entryChecks.checkUntriggered(request, position, market);
+        if (stop.triggerKind != 0) {
+            ResultCode code = entryChecks.checkUntriggered(request, position, market, stop.endsWithPosition());
             if (code != ResultCode.OK) {
                 return code;
             }
@@ -428,10 +424,11 @@ public final class OrderCommands {
                         knownOrders.claimExtension(order), (int) WireFields.QUANTITY_LOTS.get(message));
             }
         }
-        if (triggerKind != 0 || expireTimeMs != 0) {
+        if (stop.triggerKind != 0 || expireTimeMs != 0) {
             long extension = knownOrders.claimExtension(order);
-            OrderExtensionRecord.TRIGGER_KIND.set(extension, triggerKind);
-            OrderExtensionRecord.TRIGGER_PRICE_TICKS.set(extension, (int) triggerPriceTicks);
+            if (stop.triggerKind != 0) {
+                stop.storeTerms(extension, market, global);
+            }
             OrderExtensionRecord.EXPIRE_TIME_MS.set(extension, expireTimeMs);
             storeKeyOfStop(order);
         }

@@ -67,12 +67,29 @@ public final class OrderRemover {
         events.emitOrderEvent(order, OrderRecord.STATUS_OPEN, reason);
     }
 
-    /** Cuts the position's resting reduce-only orders, least aggressive first, to what it can reduce. */
+    /** Cuts the position's resting reduce-only orders, least aggressive first, to what it can reduce, and ends the stops of a closed one. */
     void trimPosition(long position, Market market) {
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
             while (openOrders.findFirstReduceOnly(position, side) != NO_RECORD
                     && trimLastOrder(position, market, side)) {
                 // Each pass removes one order.
+            }
+        }
+        if (!openOrders.tiedOrders.isEmpty() && PositionRecord.UNTRIGGERED_COUNT.get(position) != 0) {
+            removeTiedOrders(position, market, Sides.BUY);
+            removeTiedOrders(position, market, Sides.SELL);
+        }
+    }
+
+    private void removeTiedOrders(long position, Market market, int side) {
+        if (Sides.getReducibleLots(PositionRecord.LOTS.get(position), side) > 0) {
+            return;
+        }
+        long orderId = 0;
+        for (long order; (order = openOrders.tiedOrders.findOrderAfter(position, side, orderId)) != NO_RECORD; ) {
+            orderId = OrderRecord.ORDER_ID.get(order);
+            if (!openOrders.isVoided(order)) {
+                removeOrder(order, market, OrderReason.POSITION_CLOSED);
             }
         }
     }

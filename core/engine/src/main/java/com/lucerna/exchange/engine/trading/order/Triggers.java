@@ -7,15 +7,18 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.MarketTriggers;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
+import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.StopPrices;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.Arrays;
 
 /** Fires stop and take-profit orders in bounded slices. */
@@ -23,6 +26,7 @@ public final class Triggers {
     private static final int SLICE_BUDGET = 512;
     private static final int ORDER_COST = 16;
     private static final int STEP_COST = 8;
+    private static final int TRAILING_MOVES_PER_SLICE = 1_024;
 
     private final ExchangeState state;
     private final MarginCalculator margin;
@@ -32,14 +36,14 @@ public final class Triggers {
     private final OrderRemover remover;
     private final CommandResult result;
     private final OrderRequest request = new OrderRequest();
-    /** False only if no order is due. It spares most batches a pass over the markets. */
+    /** False only if no order is due and no trailing stop has a price to follow. It spares most batches a pass over the markets. */
     private boolean mayHaveDueOrders = true;
 
     /**
-     * By market and trigger kind, the last order that a search skipped during an unconfirmed step, or a price key of 0. No
-     * order up to it can fire until a mark moves, the step ends or its time goes back.
+     * By market and slot, the last order that a search skipped during an unconfirmed step, or a price key of 0. No
+     * order up to it can fire until a price moves, the step ends or its time goes back.
      */
-    private final long[] skippedPriceKeys = new long[2 * (EngineLimits.MAX_MARKET_ID + 1)];
+    private final long[] skippedPriceKeys = new long[MarketTriggers.SLOT_COUNT * (EngineLimits.MAX_MARKET_ID + 1)];
 
     private final long[] skippedOrderIds = new long[skippedPriceKeys.length];
     /** The latest time at which a search skipped an order, or 0 if none is skipped. */
@@ -78,26 +82,31 @@ public final class Triggers {
         }
     }
 
-    private void recheckSkippedOrders() {
-        if (skipTimeMs != 0
-                && (!RuleClocks.withholdsOrders(state) || RuleClocks.getLatestMs(state.global) < skipTimeMs)) {
+    private void recheckChanges() {
+        if (state.markets.takeLastPriceMove()
+                || (skipTimeMs != 0
+                        && (!RuleClocks.withholdsOrders(state) || RuleClocks.getLatestMs(state.global) < skipTimeMs))) {
             recheckMarkets();
         }
     }
 
     public boolean hasDueOrders() {
-        recheckSkippedOrders();
+        recheckChanges();
         return !OutagePrices.pausesTriggers(state)
-                && (findNextRetry() != NO_RECORD || (mayHaveDueOrders && findNextDueOrder() != NO_RECORD));
+                && (findNextRetry() != NO_RECORD
+                        || (mayHaveDueOrders && (findNextDueOrder() != NO_RECORD || hasTrailingMoves())));
     }
 
     public void fireDueOrders() {
-        recheckSkippedOrders();
+        recheckChanges();
         int budget = OutagePrices.pausesTriggers(state) ? 0 : SLICE_BUDGET;
+        if (budget > 0 && mayHaveDueOrders) {
+            followPrices();
+        }
         while (budget > 0 && mayHaveDueOrders) {
             long order = findNextDueOrder();
             if (order == NO_RECORD) {
-                mayHaveDueOrders = false;
+                mayHaveDueOrders = hasTrailingMoves();
                 break;
             }
             Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
@@ -109,6 +118,33 @@ public final class Triggers {
         for (long order; budget > 0 && (order = findNextRetry()) != NO_RECORD; ) {
             budget -= ORDER_COST + STEP_COST * retryOrder(order);
         }
+    }
+
+    /** It precedes the firing, whose trades move the last price. */
+    private void followPrices() {
+        int moveCount = 0;
+        for (Market market : state.markets.listTriggeredMarkets()) {
+            for (long order;
+                    moveCount < TRAILING_MOVES_PER_SLICE && (order = findTrailingMove(market)) != NO_RECORD;
+                    moveCount++) {
+                state.openOrders.followPrice(order, market);
+            }
+        }
+    }
+
+    private boolean hasTrailingMoves() {
+        for (Market market : state.markets.listTriggeredMarkets()) {
+            if (findTrailingMove(market) != NO_RECORD) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private long findTrailingMove(Market market) {
+        return market.isLive(state.getSteadyMs())
+                ? state.knownOrders.table.findRecord(market.triggers.findTrailingOrderIndex())
+                : NO_RECORD;
     }
 
     private long findNextRetry() {
@@ -123,6 +159,8 @@ public final class Triggers {
             deferOrder(order, market);
             return 0;
         }
+        // A trailing stop may have missed a better price.
+        mayHaveDueOrders |= OrderExtensionRecord.CALLBACK_PPM.get(state.knownOrders.getExtension(order)) != 0;
         boolean isDue = state.openOrders.isTriggerReached(order, market)
                 && market.isLive(state.getSteadyMs())
                 && !skipWithheldOrder(order);
@@ -158,28 +196,30 @@ public final class Triggers {
     }
 
     private long findDueOrder(Market market) {
-        long order = findDueOrder(market, TriggerKind.MARK_AT_OR_ABOVE.value());
-        return order != NO_RECORD ? order : findDueOrder(market, TriggerKind.MARK_AT_OR_BELOW.value());
+        long order = NO_RECORD;
+        for (int slot = 0; slot < MarketTriggers.SLOT_COUNT && order == NO_RECORD; slot++) {
+            order = findDueOrder(market, slot);
+        }
+        return order;
     }
 
-    private long findDueOrder(Market market, int triggerKind) {
-        SortedIndex triggers = market.getTriggers(triggerKind);
-        long sign = Market.getTriggerSign(triggerKind);
-        int slot = 2 * market.id + (sign > 0 ? 0 : 1);
-        long node = skippedPriceKeys[slot] == 0
+    private long findDueOrder(Market market, int slot) {
+        SortedIndex triggers = market.triggers.getFiringIndex(slot);
+        int skipIndex = MarketTriggers.SLOT_COUNT * market.id + slot;
+        long node = skippedPriceKeys[skipIndex] == 0
                 ? triggers.getFirstNode()
-                : triggers.findHigherNode(skippedPriceKeys[slot], skippedOrderIds[slot]);
+                : triggers.findHigherNode(skippedPriceKeys[skipIndex], skippedOrderIds[skipIndex]);
         for (;
                 node != NO_RECORD
-                        && SortedIndex.getMajor(node) <= sign * market.getMarkTicks()
+                        && SortedIndex.getMajor(node) <= market.triggers.getReachedKey(slot)
                         && market.isLive(state.getSteadyMs());
                 node = triggers.findNextNode(node)) {
             long order = state.knownOrders.table.getRecord(SortedIndex.getValue(node));
             if (!skipWithheldOrder(order)) {
                 return order;
             }
-            skippedPriceKeys[slot] = SortedIndex.getMajor(node);
-            skippedOrderIds[slot] = SortedIndex.getMinor(node);
+            skippedPriceKeys[skipIndex] = SortedIndex.getMajor(node);
+            skippedOrderIds[skipIndex] = SortedIndex.getMinor(node);
         }
         return NO_RECORD;
     }
@@ -190,7 +230,9 @@ public final class Triggers {
             remover.removeVoidedOrExpired(order, market);
             return 0;
         }
-        if (OutagePrices.isOutdated(state, market)
+        long extension = state.knownOrders.getExtension(order);
+        if (isPriceProtected(extension, market)
+                || OutagePrices.isOutdated(state, market)
                 || OutagePrices.hasOutdatedPosition(state, state.openOrders.getAccount(order))) {
             deferOrder(order, market);
             return 0;
@@ -199,10 +241,10 @@ public final class Triggers {
                 OrderRecord.ACCOUNT_ID.get(order),
                 OrderRecord.ATTRIBUTES.get(order),
                 OrderRecord.PRICE_TICKS.get(order),
-                OrderRecord.getRemainingLots(order),
+                getFiringLots(order),
                 0);
         result.setWorkCount(0);
-        entryChecks.risk.selectKey(OrderExtensionRecord.KEY_ID.get(state.knownOrders.getExtension(order)));
+        entryChecks.risk.selectKey(OrderExtensionRecord.KEY_ID.get(extension));
         ResultCode code = entryChecks.checkEntry(request, state.openOrders.getPosition(order), market);
         boolean isDeferred = state.getRules().keepsStopRemainders()
                 ? code != ResultCode.OK && StopRemainders.shouldKeep(state, margin, order, toCloseReason(code))
@@ -218,6 +260,20 @@ public final class Triggers {
                     state.getRules().reportsCloseReasons() ? toCloseReason(code) : OrderReason.TRIGGER_REJECTED);
         }
         return state.getRules().chargesRejectedTriggers() ? result.getWorkCount() : 0;
+    }
+
+    private static boolean isPriceProtected(long extension, Market market) {
+        int lastTicks = MarketRecord.LAST_PRICE_TICKS.get(market.record);
+        return OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.PRICE_PROTECT)
+                && lastTicks != 0
+                && StopPrices.exceedsProtectedDeviation(lastTicks, market.getMarkTicks());
+    }
+
+    /** An order that closes its position has no quantity until its first fill. */
+    private int getFiringLots(long order) {
+        return OrderRecord.QUANTITY_LOTS.get(order) != 0
+                ? OrderRecord.getRemainingLots(order)
+                : Math.abs(PositionRecord.LOTS.get(state.openOrders.getPosition(order)));
     }
 
     private int executeOrder(long order, Market market) {

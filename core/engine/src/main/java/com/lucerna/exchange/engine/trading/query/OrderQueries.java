@@ -209,7 +209,10 @@ final class OrderQueries {
                     .reason(state.openOrders.getVisibleReason(order))
                     .selfTrade(SelfTradeMode.get((short) OrderRecord.unpackSelfTradeMode(attributes)))
                     .triggerKind(TriggerKind.get((short) OrderExtensionRecord.TRIGGER_KIND.get(extension)))
-                    .hasTriggered(state.lastOrderEvents.hasTriggered(order) ? Flag.YES : Flag.NO);
+                    .hasTriggered(state.lastOrderEvents.hasTriggered(order) ? Flag.YES : Flag.NO)
+                    .callbackPpm(OrderExtensionRecord.CALLBACK_PPM.get(extension))
+                    .extremePriceTicks(OrderExtensionRecord.EXTREME_TICKS.get(extension));
+            encoder.buffer().putByte(rows.stopFlags().offset(), (byte) OrderExtensionRecord.STOP_FLAGS.get(extension));
             rows.flags()
                     .clear()
                     .postOnly((attributes & OrderRecord.POST_ONLY) != 0)

@@ -62,6 +62,11 @@ public final class EventWriter {
     private static final int ORDER_EVENT_HEADER = MessageWriter.getHeader(OrderEventEncoder.TEMPLATE_ID);
     private static final int FILL_EVENT_HEADER = MessageWriter.getHeader(FillEventEncoder.TEMPLATE_ID);
 
+    /** The event of an order without stop terms has the layout of version 2. */
+    private static final int SHORT_ORDER_HEADER = MessageWriter.getEarlierHeader(OrderEventEncoder.TEMPLATE_ID, 2);
+
+    private static final int SHORT_ORDER_LENGTH = OrderEventEncoder.stopFlagsEncodingOffset();
+
     /** A fill of an account without margin settings has the layout of the first version. */
     private static final int SHORT_FILL_HEADER =
             MessageWriter.getEarlierHeader(FillEventEncoder.TEMPLATE_ID, MessageVersions.FIRST);
@@ -208,9 +213,11 @@ public final class EventWriter {
         long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
         int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
         long sequence = takeAccountSequence(accounts.getAccount(accountId));
+        boolean hasStopTerms = OrderExtensionRecord.hasStopTerms(extension);
+        int blockLength = hasStopTerms ? OrderEventEncoder.BLOCK_LENGTH : SHORT_ORDER_LENGTH;
         long block = appendMessage(
-                ORDER_EVENT_HEADER,
-                OrderEventEncoder.BLOCK_LENGTH + 1 + idLength,
+                hasStopTerms ? ORDER_EVENT_HEADER : SHORT_ORDER_HEADER,
+                blockLength + 1 + idLength,
                 OutputRecord.ROUTE_ACCOUNT,
                 accountId);
 
@@ -239,9 +246,17 @@ public final class EventWriter {
         putLong(
                 block + OrderEventEncoder.expireTimeMsEncodingOffset(),
                 OrderExtensionRecord.EXPIRE_TIME_MS.get(extension));
-        putByte(block + OrderEventEncoder.BLOCK_LENGTH, idLength);
+        if (hasStopTerms) {
+            putByte(
+                    block + OrderEventEncoder.stopFlagsEncodingOffset(),
+                    OrderExtensionRecord.STOP_FLAGS.get(extension));
+            putInt(
+                    block + OrderEventEncoder.callbackPpmEncodingOffset(),
+                    OrderExtensionRecord.CALLBACK_PPM.get(extension));
+        }
+        putByte(block + blockLength, idLength);
         if (idLength > 0) {
-            UnsafeApi.copyMemory(id, block + OrderEventEncoder.BLOCK_LENGTH + 1, idLength);
+            UnsafeApi.copyMemory(id, block + blockLength + 1, idLength);
         }
     }
 

@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import org.agrona.UnsafeApi;
 
@@ -61,6 +62,12 @@ public final class WireFields {
             "triggerPriceTicks", BLOCK + PlaceConditionalOrderDecoder.triggerPriceTicksEncodingOffset());
     public static final Field.Int64 EXPIRE_TIME_MS =
             new Field.Int64("expireTimeMs", BLOCK + PlaceConditionalOrderDecoder.expireTimeMsEncodingOffset());
+
+    // PlaceStopOrder, whose block starts with that of PlaceConditionalOrder.
+    public static final Field.Uint8 STOP_FLAGS =
+            new Field.Uint8("stopFlags", BLOCK + PlaceStopOrderDecoder.stopFlagsEncodingOffset());
+    public static final Field.Int32 CALLBACK_PPM =
+            new Field.Int32("callbackPpm", BLOCK + PlaceStopOrderDecoder.callbackPpmEncodingOffset());
 
     /** The first field of CancelOrder, AmendOrder and OrderQuery. */
     public static final Field.Int64 ORDER_ID =

@@ -1,0 +1,159 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.StopPrices;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import java.util.Arrays;
+
+/**
+ * A market's untriggered orders that are not deferred, by the price that they await. A <b>slot</b> is a price source and a direction.
+ * An index has the key (price times the slot's sign, order id), so its first entries are those that the price has reached.
+ */
+public final class MarketTriggers {
+    /** The mark rising, the mark falling, the last price rising and the last price falling, which is also their firing order. */
+    public static final int SLOT_COUNT = 4;
+
+    private static final int FALLING = 1;
+    private static final int LAST_PRICE = 2;
+
+    private final long marketRecord;
+
+    /** By the price at which the order fires. A trailing stop is here from its activation. */
+    private final SortedIndex[] firingIndexes = new SortedIndex[SLOT_COUNT];
+
+    /** The trailing stops, by the price that activates them or is their next extreme. */
+    private final SortedIndex[] trailingIndexes = new SortedIndex[SLOT_COUNT];
+
+    private int orderCount;
+    private int lastPriceOrderCount;
+
+    MarketTriggers(long marketRecord, Table nodes) {
+        this.marketRecord = marketRecord;
+        Arrays.setAll(firingIndexes, _ -> new SortedIndex(nodes));
+        Arrays.setAll(trailingIndexes, _ -> new SortedIndex(nodes));
+    }
+
+    public static int getSlot(int triggerKind, int stopFlags) {
+        return (triggerKind == TriggerKind.MARK_AT_OR_ABOVE.value() ? 0 : FALLING)
+                | ((stopFlags & OrderExtensionRecord.LAST_PRICE) == 0 ? 0 : LAST_PRICE);
+    }
+
+    public static int getSlot(long extension) {
+        return getSlot(
+                OrderExtensionRecord.TRIGGER_KIND.get(extension), OrderExtensionRecord.STOP_FLAGS.get(extension));
+    }
+
+    /** Returns +1 for a trigger at or above its price, and -1 for one at or below. */
+    public static long getSign(int slot) {
+        return (slot & FALLING) == 0 ? 1 : -1;
+    }
+
+    /** Returns the price that a slot follows. The mark stands in for the last price until the first trade. */
+    public int getPriceTicks(int slot) {
+        int lastTicks = (slot & LAST_PRICE) == 0 ? 0 : MarketRecord.LAST_PRICE_TICKS.get(marketRecord);
+        return lastTicks == 0 ? MarketRecord.MARK_PRICE_TICKS.get(marketRecord) : lastTicks;
+    }
+
+    /** Returns the highest key that the slot's price has reached. */
+    public long getReachedKey(int slot) {
+        return getSign(slot) * getPriceTicks(slot);
+    }
+
+    public SortedIndex getFiringIndex(int slot) {
+        return firingIndexes[slot];
+    }
+
+    boolean isEmpty() {
+        return orderCount == 0;
+    }
+
+    /** Returns whether a trade can make an order due. */
+    public boolean followsLastPrice() {
+        return lastPriceOrderCount != 0;
+    }
+
+    /** Returns whether an order is due, or a trailing stop has a price to follow. */
+    public boolean hasReachedOrder() {
+        for (int slot = 0; slot < SLOT_COUNT && orderCount != 0; slot++) {
+            if (isReached(firingIndexes[slot], slot) || isReached(trailingIndexes[slot], slot)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the table index of the first trailing stop that has a price to follow, or {@link Table#NO_INDEX}. */
+    public int findTrailingOrderIndex() {
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            if (isReached(trailingIndexes[slot], slot)) {
+                return trailingIndexes[slot].getFirstValue();
+            }
+        }
+        return Table.NO_INDEX;
+    }
+
+    private boolean isReached(SortedIndex index, int slot) {
+        return !index.isEmpty() && index.getFirstMajor() <= getReachedKey(slot);
+    }
+
+    /** For an order that is no trailing stop before its activation. */
+    boolean isFiringPriceReached(long extension) {
+        return computeFiringKey(extension) <= getReachedKey(getSlot(extension));
+    }
+
+    void addOrder(long extension, int orderIndex) {
+        int slot = getSlot(extension);
+        long orderId = OrderExtensionRecord.ORDER_ID.get(extension);
+        if (canFire(extension)) {
+            firingIndexes[slot].addEntry(computeFiringKey(extension), orderId, orderIndex);
+        }
+        if (isTrailing(extension)) {
+            trailingIndexes[slot ^ FALLING].addEntry(computeTrailingKey(extension), orderId, orderIndex);
+        }
+        addToCounts(slot, 1);
+    }
+
+    void removeOrder(long extension) {
+        int slot = getSlot(extension);
+        long orderId = OrderExtensionRecord.ORDER_ID.get(extension);
+        if (canFire(extension)) {
+            firingIndexes[slot].removeEntry(computeFiringKey(extension), orderId);
+        }
+        if (isTrailing(extension)) {
+            trailingIndexes[slot ^ FALLING].removeEntry(computeTrailingKey(extension), orderId);
+        }
+        addToCounts(slot, -1);
+    }
+
+    private void addToCounts(int slot, int change) {
+        orderCount += change;
+        lastPriceOrderCount += (slot & LAST_PRICE) == 0 ? 0 : change;
+    }
+
+    private static boolean isTrailing(long extension) {
+        return OrderExtensionRecord.CALLBACK_PPM.get(extension) != 0;
+    }
+
+    private static boolean canFire(long extension) {
+        return !isTrailing(extension) || OrderExtensionRecord.EXTREME_TICKS.get(extension) != 0;
+    }
+
+    private static long computeFiringKey(long extension) {
+        long sign = getSign(getSlot(extension));
+        int extremeTicks = OrderExtensionRecord.EXTREME_TICKS.get(extension);
+        return isTrailing(extension)
+                ? sign * extremeTicks
+                        + StopPrices.computeCallbackTicks(
+                                extremeTicks, OrderExtensionRecord.CALLBACK_PPM.get(extension))
+                : sign * OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(extension);
+    }
+
+    private static long computeTrailingKey(long extension) {
+        long sign = -getSign(getSlot(extension));
+        int extremeTicks = OrderExtensionRecord.EXTREME_TICKS.get(extension);
+        return extremeTicks == 0
+                ? sign * OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(extension)
+                : sign * extremeTicks + 1;
+    }
+}
