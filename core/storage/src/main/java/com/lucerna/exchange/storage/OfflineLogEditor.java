@@ -15,7 +15,7 @@ public final class OfflineLogEditor {
      * volume's lock.
      */
     public static void replacePayload(Volume volume, long index, byte[] payload) {
-        try (var log = new OfflineLogReader(volume)) {
+        try (var log = OfflineLogReader.openSuffix(volume, index)) {
             if (log.getDamage() != null || !log.tryRead(index) || log.getLength() != payload.length) {
                 throw new IllegalArgumentException("cannot put length=" + payload.length + " at index=" + index + " of "
                         + volume + ": damage=" + log.getDamage());

@@ -17,6 +17,15 @@ public final class OfflineLogReader extends RecordReader {
 
     /** Starts after any damage that it can step over, if that start is not after {@code supersededIndex}. */
     public OfflineLogReader(Volume volume, long supersededIndex) {
+        this(volume, supersededIndex, 0);
+    }
+
+    /** Returns a reader of the entries from {@code firstIndex} on, which does not read the earlier segments. */
+    public static OfflineLogReader openSuffix(Volume volume, long firstIndex) {
+        return new OfflineLogReader(volume, 0, firstIndex);
+    }
+
+    private OfflineLogReader(Volume volume, long supersededIndex, long firstReadIndex) {
         if (!hasLog(volume)) {
             throw new UserInputException(volume + " holds no log");
         }
@@ -27,7 +36,7 @@ public final class OfflineLogReader extends RecordReader {
                     state == null ? 1 : state.salt(),
                     LogSettings.DEFAULT.getChunkBytes(),
                     /* isBulk= */ false,
-                    /* checkpointIndex= */ 0,
+                    /* checkpointIndex= */ firstReadIndex,
                     supersededIndex);
         }
         scanner.getRemainingSegments().forEach(segment -> segment.file.close());

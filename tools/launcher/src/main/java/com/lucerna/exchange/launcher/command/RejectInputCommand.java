@@ -193,7 +193,7 @@ public final class RejectInputCommand implements Subcommand, Runnable {
     }
 
     private static Optional<LogEntry> readEntry(Volume volume, InputRejection rejection) {
-        try (var log = new OfflineLogReader(volume)) {
+        try (var log = OfflineLogReader.openSuffix(volume, rejection.logIndex())) {
             long index = rejection.logIndex();
             if (index <= log.getBaseIndex() || log.findTerm(index) != rejection.term() || !log.tryRead(index)) {
                 return Optional.empty();
