@@ -1,3 +1,36 @@
+# A way out of a fatal input
+
+**Problem.** If the engine threw or looped on one batch, every operator stopped there at every start, until someone built a fix.
+
+## What a rejected batch does
+
+| Option | Verdict |
+| --- | --- |
+| It executes as an empty batch | The gateways resend the unanswered request to the next leader, which stops again |
+| A new entry kind and a new result code | Every reader of the log needs it, and released rules cannot give that result |
+| Each request in it gets an expiry in the past | Chosen. The stored result `EXPIRED` answers resends, and the entry stays an ordinary batch under all rules |
+
+The cost: other traders' requests in that batch expire too, and a fault in a login, a deposit or sliced work cannot be rejected.
+
+## Where the rejection is recorded
+
+| Option | Verdict |
+| --- | --- |
+| A later log entry | No leader can append without a state, and each reader would have to look ahead |
+| Truncate the logs before the batch | An operator that missed it has the longest log, and replicates the batch again |
+| A certificate that readers consult | Archives, backups, new clusters and wiped operators would all need a copy |
+| Replace the payload in each log | Chosen. The length, index and term stay, and one rename replaces the segment. All readers follow unchanged |
+
+Logs can then differ at one index and term. An operator with the original entry does not finish it, and if a corrected build lets it, its hash is outvoted.
+No log changes before a majority has signed, so that Raft cannot spread a minority's change.
+
+## Why no released result changes
+
+A result is released only after a majority has hashed the entry. An operator signs while it is stopped, after its host has reproduced the failure, and only if
+its own output mark and every gateway's released entry precede the batch. A reproduced failure alone would not do: an engine that was restored from a snapshot can fail
+where the live one did not. If a gateway's record is wrong, the other records and the marks still make a replay with other outputs diverge.
+
+The failing position comes from an offline replay of single entries, because a run of entries does not show which one failed.
 
 ## A release that miscomputes
 
