@@ -93,3 +93,25 @@ refused sessions kept trying another gateway.
 | Incremental snapshots | Not built. They are the only way to the target of 3 s, since 30 s of log take the engine 4 s. A full save lasts 17 s at the rate that spares the log's syncs |
 
 These changes were not timed together at full size when they were made; [Performance](../docs/performance.md) has the current figure.
+
+## Third round: one pipeline
+
+Three operators replayed 11 million messages in entries of about 9, on a machine at a load average of 20 to 40. The two builds replayed different recordings of one workload, once each under a profiler.
+
+| Thread | Before, CPU s | After |
+| --- | --- | --- |
+| `engine` | 10.0, of which 17% outside the engine | 9.0, of which 7% outside |
+| `consensus` | 6.0 | 2.3 |
+| `hasher` | | 2.8 |
+
+So the engine itself was the limit, at 1.2 million messages/s on this machine, and the guess that reading or checksums held it back was wrong: they already ran on `log-background`, in 0.7 s.
+The consensus thread would have been next, at 1.8 million/s. The limit beside the engine is now the SHA-256 chain, which is serial, at 3.9 million/s.
+
+| Option | Verdict |
+| --- | --- |
+| A slot holds many entries | Not built. A result would wait for its slot's last entry, and a few hundred empty batches of a cascade can emit gigabytes |
+| The engine takes a run of slots, whose inputs and outputs lie in shared blocks | Chosen. It replaces the pool of buffers for each slot, the slots' prefetcher, and the offline replay's own three stages |
+| Always hash on another thread | Not built. That thread has no CPU of its own, so its waits would reach the order path. It hashes only while no client waits |
+| Other compiler flags | The offline replay ran at 1.35, 1.24 and 1.20 million/s with G1, with an operator's flags and with ZGC alone, once each |
+
+Loading was not changed. A start takes about 30 s of CPU in each operator: 13 to decode and link the state, 9 to 11 in the compilers, with no method above 0.5 s, and the rest for classes, keys and the warm-up.
