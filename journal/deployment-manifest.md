@@ -59,6 +59,10 @@ Five operators as 2+2+1 on one machine, with a load average of 60 to 110 on 32 c
 A run with the default JVM options at 20,000 a second met a load average of 160 to 280. Deposits, claims and checkpoints resumed after 1.5, 1.7 and 4.6 s. The survivor's JVM took 28 s to start, the gap was 39 s, and the starved cluster then changed
 leaders and served only part of the load for 30 s more. Redundancy took 51 s, with no hole. The reference state of 2 GB was not measured.
 
+The audit's `lose_site`, with epochs of 2 s, violated no promise in 12 faults. At 300 requests a second, the next checkpoint was registered after 1.6, 2.2, 2.4 and 3.7 s. At 1,000 a second and a load average near 90, the last three
+of eight took 7.8, 3.8 and 7.6 s, which misses 5 s. The others were not recorded, nor were that run's logs. In two other runs' logs, the registry's new leader handed over to the third replica after about 2 s and got the
+leadership back within 0.2 s, which failed the requests in flight. Its rule compares the operators that reached each replica at one instant. That is not fixed.
+
 The manual's steps, with a directory and an address for each host, at 3,000 messages a second:
 
 | Step | Time, with the installations and the start |
