@@ -74,7 +74,7 @@ final class WindowHistory {
     void runBatches(int batchCount) {
         setUpExchange();
         for (int index = 0; index < batchCount; index++) {
-            driver.setTimeMs(driver.getTimeMs() + draws.pickOne(0, 0, 1, 5, 40));
+            driver.setTimeMs(driver.getTimeMs() + draws.pickOne(0, 0, 1, 5, 40, 120));
             List<EncodedMessage> inputs = new ArrayList<>();
             for (int count = draws.pickOne(0, 1, 3, 8, 20); count > 0; count--) {
                 if (draws.drawChance(0.1)) {

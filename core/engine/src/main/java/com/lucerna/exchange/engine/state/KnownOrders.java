@@ -46,7 +46,7 @@ public final class KnownOrders {
     public final Table extensions;
     public final SequentialIdIndex orderById;
 
-    private final HashIndex orderByClientId;
+    public final HashIndex orderByClientId;
     private final long global;
     final MarginSettings marginSettings;
     private final BooleanSupplier limitsKnownOrders;
@@ -175,12 +175,8 @@ public final class KnownOrders {
             orderById.addRecord(order);
         }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
-            indexClientId(order);
+            orderByClientId.addEntry(computeClientIdHash(order), table.getIndex(order));
         }
-    }
-
-    public void indexClientId(long order) {
-        orderByClientId.addEntry(computeClientIdHash(order), table.getIndex(order));
     }
 
     /** Retains a writable order that closes now if it has a client order id, and otherwise frees it. */
@@ -193,8 +189,15 @@ public final class KnownOrders {
             return;
         }
         if (isIndexed) {
-            orderById.removeRecord(order);
+            removeOrder(order);
+        } else {
+            freeOrder(order);
         }
+    }
+
+    /** Frees an order that is in the id index alone. */
+    public void removeOrder(long order) {
+        orderById.removeRecord(order);
         freeOrder(order);
     }
 
@@ -203,7 +206,7 @@ public final class KnownOrders {
         OrderRecord.CLOSE_TIME_MS.set(order, RuleClocks.getServiceMs(global));
         appendClosedOrder(order);
         if (closedOrders.getOrderCount() > EngineLimits.MAX_CLOSED_ORDERS && !limitsKnownOrders.getAsBoolean()) {
-            forgetOldestOrder(closedOrders);
+            forgetOldestOrder(closedOrders, null);
         }
     }
 
@@ -249,24 +252,24 @@ public final class KnownOrders {
         return List.of(closedOrders.describeList(), closedWebOrders.describeList());
     }
 
-    /** Forgets one slice of each FIFO's orders whose retention has ended at {@code serviceMs}. */
-    public void forgetClosedOrders(int inputBytes, long serviceMs) {
+    /** Forgets one slice of each FIFO's orders whose retention has ended at {@code serviceMs}. A {@code worker} defers their removal from the indexes. */
+public void forgetClosedOrders(int inputBytes, long serviceMs, @Nullable WindowWorker worker) {
         int maxCount = computeSliceSize(limitsKnownOrders.getAsBoolean() ? inputBytes : 0);
-        forgetDueOrders(closedOrders, maxCount, serviceMs);
-        forgetDueOrders(closedWebOrders, maxCount, serviceMs);
+        forgetDueOrders(closedOrders, maxCount, serviceMs, worker);
+        forgetDueOrders(closedWebOrders, maxCount, serviceMs, worker);
     }
 
     static int computeSliceSize(int inputBytes) {
         return BASE_FORGOTTEN_ORDERS_PER_BATCH + inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER;
     }
 
-    private void forgetDueOrders(ClosedOrderQueue queue, int maxCount, long serviceMs) {
+    private void forgetDueOrders(ClosedOrderQueue queue, int maxCount, long serviceMs, @Nullable WindowWorker worker) {
         long closeTimeMs = serviceMs - queue.retentionMs;
         for (int i = 0; i < maxCount && queue.getOrderCount() > 0; i++) {
             if (OrderRecord.CLOSE_TIME_MS.get(queue.getOrder(0)) > closeTimeMs) {
                 return;
             }
-            forgetOldestOrder(queue);
+            forgetOldestOrder(queue, worker);
         }
     }
 
@@ -279,7 +282,7 @@ public final class KnownOrders {
         for (int count = closedWebOrders.getOrderCount(); count > 0; count--) {
             long order = closedWebOrders.removeOldestOrder();
             if (OrderRecord.isRejection(order)) {
-                forgetOrder(order);
+forgetOrder(order, null);
             } else {
                 closedWebOrders.appendOrder(order);
             }
@@ -359,38 +362,38 @@ public final class KnownOrders {
                 + orderByClientId.getLiveBytes();
     }
 
-    private void forgetOldestOrder(ClosedOrderQueue queue) {
+    private void forgetOldestOrder(ClosedOrderQueue queue, @Nullable WindowWorker worker) {
         if (queue.prefetchedCount == 0) {
-            prefetchOldestOrders(queue);
+            prefetchOldestOrders(queue, /* includesIndexes= */ worker == null);
         }
-        forgetOrder(queue.removeOldestOrder());
+        forgetOrder(queue.removeOldestOrder(), worker);
     }
 
-    private void forgetOrder(long order) {
+    private void forgetOrder(long order, @Nullable WindowWorker worker) {
         if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
             addWebOrderCount(order, -1);
         }
-        if (!OrderRecord.isRejection(order)) {
-            orderById.removeRecord(order);
+        if (worker != null && !OrderRecord.isRejection(order)) {
+            worker.deferForgetting(order);
+            return;
         }
         orderByClientId.removeEntry(computeClientIdHash(order), table.getIndex(order));
-        freeOrder(order);
+        if (OrderRecord.isRejection(order)) {
+            freeOrder(order);
+        } else {
+            removeOrder(order);
+        }
     }
 
-    private void prefetchOldestOrders(ClosedOrderQueue queue) {
+    private void prefetchOldestOrders(ClosedOrderQueue queue, boolean includesIndexes) {
         queue.prefetchedCount = Math.min(queue.getOrderCount(), PREFETCH_GROUP_SIZE);
         for (int i = 0; i < queue.prefetchedCount; i++) {
             OrderRecord.prefetchBothLines(queue.getOrder(i));
         }
-        for (int i = 0; i < queue.prefetchedCount; i++) {
-            orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
-            prefetcher.touchLine(getClientIdSlot(queue.getOrder(i)));
+        for (int i = 0; i < queue.prefetchedCount && includesIndexes; i++) {
+orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
+            prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(queue.getOrder(i))));
         }
-    }
-
-    /** Returns the address where the search for the order's client order id starts, for prefetching. */
-    public long getClientIdSlot(long order) {
-        return orderByClientId.getHomeSlot(computeClientIdHash(order));
     }
 
     private void addWebOrderCount(long order, int change) {
@@ -410,7 +413,7 @@ public final class KnownOrders {
     }
 
     /** A rejection's hash covers its terms, so that many rejections of one id form no long probe sequence. */
-    private int computeClientIdHash(long order) {
+    public int computeClientIdHash(long order) {
         return ClientOrderIds.computeHash(
                 OrderRecord.isRejection(order)
                         ? HashIndex.mixKey(hashSeed, OrderExtensionRecord.TERMS_HASH.get(getExtension(order)))

@@ -131,7 +131,7 @@ public final class BatchExecutor {
             executeInputs(firstMessage, list + length);
         }
         finishBatch(length);
-        state.knownOrders.forgetClosedOrders(length, RuleClocks.getServiceMs(state.global));
+        state.knownOrders.forgetClosedOrders(length, RuleClocks.getServiceMs(state.global), /* worker= */ null);
         state.positionSweeper.sweepSlice(length);
     }
 

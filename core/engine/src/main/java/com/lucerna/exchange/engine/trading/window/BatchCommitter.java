@@ -27,8 +27,8 @@ final class BatchCommitter {
     private final LongList shrunkGroups = new LongList();
     private final int[] fillCounts = new int[WorkerPool.MAX_WORKER_COUNT];
     private final OutputBuffer unexpectedOutput = new OutputBuffer(0);
-    private final Prefetcher prefetcher = new Prefetcher();
-    private final long[] groupOrders = new long[GROUP_SIZE];
+    
+    
 
     BatchCommitter(BatchSteps serialSteps, Window window) {
         state = serialSteps.state;
@@ -37,14 +37,7 @@ final class BatchCommitter {
         knownOrders = state.knownOrders;
     }
 
-    /** Does the work on the indexes that depends on no command of the window. It runs while they execute, which needs no index. */
-    void maintainIndexes(ExchangeState view) {
-        for (int batch = 0; batch < window.batchCount; batch++) {
-            window.loadClocks(view, batch);
-            knownOrders.forgetClosedOrders(window.getInputLength(batch), RuleClocks.getServiceMs(view.global));
-        }
-        knownOrders.orderById.growBuckets();
-    }
+    
 
     void commitBatches(CommandRunner[] runners) {
         mergeUpdates(runners);
@@ -99,30 +92,20 @@ final class BatchCommitter {
     }
 
     private void prefetchGroup(int firstRank) {
-        int count = 0;
         for (int rank = firstRank; rank < Math.min(updates.getSize(), firstRank + GROUP_SIZE); rank++) {
-            long update = updates.getValue(rank);
-            if (DeferredUpdates.getKind(update) <= DeferredUpdates.RETAIN) {
-                groupOrders[count] = knownOrders.table.getRecord(DeferredUpdates.getIndex(update));
-                OrderRecord.prefetchBothLines(groupOrders[count]);
-                count += DeferredUpdates.getKind(update) == DeferredUpdates.INDEX_CLIENT_ID ? 1 : 0;
+            if (DeferredUpdates.getKind(updates.getValue(rank)) == DeferredUpdates.RETAIN) {
+                OrderRecord.prefetchBothLines(getOrder(updates.getValue(rank)));
             }
-        }
-        for (int i = 0; i < count; i++) {
-            groupOrders[i] = knownOrders.getClientIdSlot(groupOrders[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            prefetcher.touchLine(groupOrders[i]);
         }
     }
 
+    private long getOrder(long update) {
+        return knownOrders.table.getRecord(DeferredUpdates.getIndex(update));
+    }
+
     private void applyUpdate(long update, CommandRunner[] runners) {
-        int kind = DeferredUpdates.getKind(update);
-        if (kind == DeferredUpdates.INDEX_CLIENT_ID) {
-            knownOrders.indexClientId(knownOrders.table.getRecord(DeferredUpdates.getIndex(update)));
-        } else if (kind == DeferredUpdates.RETAIN) {
-            knownOrders.releaseClosedOrder(
-                    knownOrders.table.getRecord(DeferredUpdates.getIndex(update)), /* isIndexed= */ true);
+        if (DeferredUpdates.getKind(update) == DeferredUpdates.RETAIN) {
+            knownOrders.releaseClosedOrder(getOrder(update), /* isIndexed= */ true);
         } else {
             updateGroup(update, runners);
         }

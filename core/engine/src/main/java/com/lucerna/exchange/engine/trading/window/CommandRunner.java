@@ -1,5 +1,8 @@
 package com.lucerna.exchange.engine.trading.window;
 
+import com.lucerna.exchange.engine.state.PositionDirectories;
+import com.lucerna.exchange.engine.state.RuleClocks;
+
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
@@ -65,6 +68,9 @@ final class CommandRunner extends WindowWorker {
     /** For each worker, the orders to add to the id index, and as complements those to remove and free. */
     final LongList[] idUpdatesByIndexer;
 
+    /** The same for the client order id index, with the hash in the upper half. */
+    final LongList[] clientIdUpdatesByIndexer;
+
     final long[] loadByShard = new long[Markets.SHARD_COUNT];
     int orderedCount;
 
@@ -110,6 +116,7 @@ final class CommandRunner extends WindowWorker {
         deltasByOwner = LongList.createLists(window.workerCount);
         updates = new DeferredUpdates(workerIndex);
         idUpdatesByIndexer = LongList.createLists(window.workerCount);
+clientIdUpdatesByIndexer = LongList.createLists(window.workerCount);
         long outcomeBytes = (long) Window.MAX_COMMAND_COUNT * OUTCOME_BYTES;
         firstOutcome = state.store.createRegion("window outcomes", outcomeBytes).appendBytes(outcomeBytes);
         accountIds = new KeyNumbers(state.store.getHashSeed());
@@ -158,6 +165,7 @@ final class CommandRunner extends WindowWorker {
         eventLengths.clear();
         updates.clear();
         LongList.clearLists(idUpdatesByIndexer);
+LongList.clearLists(clientIdUpdatesByIndexer);
         openedSlots.clear();
         accountIds.clear();
         records.clear();
@@ -194,9 +202,11 @@ final class CommandRunner extends WindowWorker {
             long next = getTicket(endRank);
             long message = getMessage(next);
             long account = state.accounts.getStoredAccount(Ticket.ACCOUNT_ID.get(next));
+long session = state.sessions.getSessionOrZero(Ticket.SESSION_ID.get(next));
             sum += WireFields.ITEM_LENGTH.get(message)
                     + UnsafeApi.getByte(message + BitUtil.CACHE_LINE_LENGTH / 2)
-                    + SessionRecord.SCOPES.get(state.sessions.getSessionOrZero(Ticket.SESSION_ID.get(next)))
+                    + SessionRecord.SCOPES.get(session)
++ SessionRecord.SLOT.get(session)
                     + AccountRecord.OPEN_ORDER_COUNT.get(account)
                     + AccountRecord.ORDERED_WINDOW.get(account);
         }
@@ -206,6 +216,10 @@ final class CommandRunner extends WindowWorker {
             addToGroup(getTicket(rank));
             EVENT_OFFSET.set(firstOutcome + (long) rank * OUTCOME_BYTES, 0);
         }
+        // About a quarter of the commands need a new delta record, which its owner has read in an earlier window.
+        for (int offset = 0; offset < (endRank - firstRank) * ACCOUNT_BYTES / 4; offset += BitUtil.CACHE_LINE_LENGTH) {
+            UnsafeApi.putByte(nextDelta + offset, (byte) 0);
+        }
         steps.prefetcher.prefetchGroup();
         return endRank;
     }
@@ -213,6 +227,7 @@ final class CommandRunner extends WindowWorker {
     private void addToGroup(long next) {
         int kind = Ticket.KIND.get(next);
         if (kind == Ticket.PLACEMENT) {
+prefetcher.touchLine(PositionDirectories.getHomeSlot(state.accounts.getStoredAccount(Ticket.ACCOUNT_ID.get(next)), WireFields.MARKET_ID.get(getMessage(next))));
             steps.prefetcher.addPlacement(getMessage(next), state.accounts.getPositionAt(Ticket.TARGET.get(next)));
             return;
         }
@@ -354,8 +369,29 @@ final class CommandRunner extends WindowWorker {
         orderIndexBySlot[slot] = orderIndex;
         openedSlots.addValue(slot);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
-            updates.addUpdate(commandIndex, DeferredUpdates.INDEX_CLIENT_ID, orderIndex);
+            addClientIdUpdate(order, orderIndex);
         }
+    }
+
+    @Override
+    public void deferForgetting(long order) {
+        int orderIndex = state.knownOrders.table.getIndex(order);
+        addClientIdUpdate(order, ~orderIndex);
+        idUpdatesByIndexer[window.getIndexer(OrderRecord.ORDER_ID.get(order))].addValue(~orderIndex);
+    }
+
+    private void addClientIdUpdate(long order, int update) {
+        int hash = state.knownOrders.computeClientIdHash(order);
+        clientIdUpdatesByIndexer[window.getPartitionIndexer(hash)].addValue((long) hash << Integer.SIZE | Integer.toUnsignedLong(update));
+    }
+
+    /** Does the work on the indexes that depends on no command of the window. One worker calls it after its commands, while no other uses an index. */
+    void maintainIndexes() {
+        for (int batch = 0; batch < window.batchCount; batch++) {
+            window.loadClocks(state, batch);
+            state.knownOrders.forgetClosedOrders(window.getInputLength(batch), RuleClocks.getServiceMs(state.global), this);
+        }
+        state.knownOrders.orderById.growBuckets();
     }
 
     @Override

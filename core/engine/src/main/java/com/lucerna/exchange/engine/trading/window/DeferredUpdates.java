@@ -1,16 +1,14 @@
 package com.lucerna.exchange.engine.trading.window;
 
-/** The changes that one worker's commands make to the orders with client order ids and to the quote groups, in log order. */
+/** The changes that one worker's commands make to the queues of closed orders and to the quote groups, in log order. */
 final class DeferredUpdates {
     // The kinds of an update, whose subject is an order index or a group index.
-    static final int INDEX_CLIENT_ID = 0;
     /** An order with a client order id has closed. */
-    static final int RETAIN = 1;
-
-    static final int ADD_QUOTE = 2;
-    static final int REMOVE_QUOTE = 3;
+    static final int RETAIN = 0;
+    static final int ADD_QUOTE = 1;
+    static final int REMOVE_QUOTE = 2;
     /** It takes the next of the worker's {@link #fillNotionals}. */
-    static final int FILL_QUOTE = 4;
+    static final int FILL_QUOTE = 3;
 
     private static final int KIND_SHIFT = Integer.SIZE;
     private static final int WORKER_SHIFT = 40;

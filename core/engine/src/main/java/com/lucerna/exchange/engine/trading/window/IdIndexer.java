@@ -1,16 +1,19 @@
 package com.lucerna.exchange.engine.trading.window;
 
+import com.lucerna.exchange.engine.memory.HashIndex;
+
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import org.agrona.UnsafeApi;
 
-/** Updates one worker's chains of the order id index in the last phase. No order is both added and removed, so any order of the updates will do. */
+/** Updates one worker's partitions of both id indexes in the last phase. No order is both added and removed, so any order of the updates will do. */
 final class IdIndexer {
     private static final int GROUP_SIZE = 128;
 
     private final KnownOrders knownOrders;
     private final Prefetcher prefetcher = new Prefetcher();
+private final long[] slots = new long[GROUP_SIZE];
 
     IdIndexer(KnownOrders knownOrders) {
         this.knownOrders = knownOrders;
@@ -25,7 +28,30 @@ final class IdIndexer {
                 if (updates.getValue(index) >= 0) {
                     knownOrders.orderById.addRecord(getOrder(updates, index));
                 } else {
-                    knownOrders.releaseClosedOrder(getOrder(updates, index), /* isIndexed= */ true);
+                    knownOrders.removeOrder(getOrder(updates, index));
+                }
+            }
+        }
+    }
+
+    /** See {@link CommandRunner#clientIdUpdatesByIndexer}. It reads no order, which another worker may be freeing. */
+    void applyClientIdUpdates(LongList updates) {
+        HashIndex orderByClientId = knownOrders.orderByClientId;
+        for (int index = 0; index < updates.getSize(); ) {
+            int endIndex = Math.min(updates.getSize(), index + GROUP_SIZE);
+            for (int i = index; i < endIndex; i++) {
+                slots[i - index] = orderByClientId.getHomeSlot((int) (updates.getValue(i) >> Integer.SIZE));
+            }
+            for (int i = 0; i < endIndex - index; i++) {
+                prefetcher.touchLine(slots[i]);
+            }
+            for (; index < endIndex; index++) {
+                int hash = (int) (updates.getValue(index) >> Integer.SIZE);
+                int update = (int) updates.getValue(index);
+                if (update >= 0) {
+                    orderByClientId.addEntry(hash, update);
+                } else {
+                    orderByClientId.removeEntry(hash, ~update);
                 }
             }
         }

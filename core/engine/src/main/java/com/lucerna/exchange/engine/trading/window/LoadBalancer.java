@@ -11,9 +11,9 @@ final class LoadBalancer {
 
     private static final int INDEX_BITS = 16;
     /** Worker 0 forgets closed orders while the others execute, which takes as long as executing this share of the commands. */
-    private static final int FORGETTING_PERCENT = 8;
+    private static final int FORGETTING_PERCENT = 4;
     /** It commits the batches while the others settle, which takes as long as settling this share. */
-    private static final int COMMITTING_PERCENT = 10;
+    private static final int COMMITTING_PERCENT = 6;
 
     private final Window window;
     private final long[] loadByShard = new long[Markets.SHARD_COUNT];

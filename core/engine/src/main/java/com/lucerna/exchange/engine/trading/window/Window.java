@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.trading.window;
 
+import com.lucerna.exchange.engine.memory.HashIndex;
+
 import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.SerialReason;
 import com.lucerna.exchange.engine.memory.WorkerPool;
@@ -78,7 +80,12 @@ final class Window {
 
     /** Returns the worker that updates an order id's chain. Worker 0 has other work. The ids of a chain agree in their low 10 bits. */
     int getIndexer(long orderId) {
-        return 1 + ((int) orderId >> 6 & 15) % (workerCount - 1);
+        return getPartitionIndexer((int) orderId >> 6);
+    }
+
+    /** The same for the hash of a client order id. */
+    int getPartitionIndexer(int hash) {
+        return 1 + (hash & (HashIndex.PARTITION_COUNT - 1)) % (workerCount - 1);
     }
 
     int getOwner(int accountId) {

@@ -48,6 +48,7 @@ final class WindowExecutor implements AutoCloseable {
         window = new Window(workerCount);
         window.number = firstNumber;
         balancer = new LoadBalancer(window);
+state.knownOrders.orderByClientId.separatePartitions();
         slices = new SliceScanner[workerCount];
         indexers = new IdIndexer[workerCount];
         workerSteps = new BatchSteps[workerCount];
@@ -124,7 +125,7 @@ final class WindowExecutor implements AutoCloseable {
         pool.runPhase(workerIndex -> {
             runners[workerIndex].executeCommands(planners);
             if (workerIndex == 0) {
-                committer.maintainIndexes(workerSteps[0].state);
+                runners[0].maintainIndexes();
             }
         });
         state.accounts.setWorkers(null);
@@ -142,6 +143,7 @@ final class WindowExecutor implements AutoCloseable {
             }
             for (CommandRunner runner : runners) {
                 indexers[workerIndex].applyUpdates(runner.idUpdatesByIndexer[workerIndex]);
+indexers[workerIndex].applyClientIdUpdates(runner.clientIdUpdatesByIndexer[workerIndex]);
             }
             settlers[workerIndex].settleCommands(runners, output, startOffset);
         });
