@@ -1,5 +1,7 @@
 package com.lucerna.exchange.benchmarks.engine;
 
+import org.HdrHistogram.Histogram;
+
 import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -11,14 +13,14 @@ import java.util.zip.CRC32C;
 
 /** Measures {@link Engine#executeBatches} for several thread counts in turn. Every run must give the same outputs and the recorded state. */
 public final class ThreadBenchmark {
-    private static final int LIST_BYTES = 512 << 10;
+    
 
     private ThreadBenchmark() {}
 
     public static void measureThroughput(
-            EngineBenchmark.Settings settings, List<Integer> threadCounts, int repeatCount, PrintWriter out) {
+            EngineBenchmark.Settings settings, List<Integer> threadCounts, int listBytes, int repeatCount, PrintWriter out) {
         RecordedRun run = settings.recordRun(out);
-        List<BatchList> lists = run.log().createLists(run.firstMeasuredIndex(), LIST_BYTES);
+        List<BatchList> lists = run.log().createLists(run.firstMeasuredIndex(), listBytes);
         Set<Long> checksums = new HashSet<>();
         for (int i = 0; i < repeatCount; i++) {
             for (int threadCount : threadCounts) {
@@ -28,14 +30,16 @@ public final class ThreadBenchmark {
                         OutputBuffer output = new OutputBuffer(4 << 20);
                         run.prepareEngine(engine, output);
                         CRC32C checksum = new CRC32C();
-                        long elapsedNs = timeLists(lists, engine, output, checksum);
+                        Histogram listNs = new Histogram(3);
+long elapsedNs = timeLists(lists, engine, output, checksum, listNs);
                         checksums.add(checksum.getValue());
                         out.printf(
-                                "threads=%d commands_per_s=%.0f output_crc32c=%08x %s%n",
+                                "threads=%d commands_per_s=%.0f output_crc32c=%08x %s %s%n",
                                 threadCount,
                                 settings.commandCount() * 1e9 / elapsedNs,
                                 checksum.getValue(),
-                                engine.getWindowStatistics());
+                                EngineBenchmark.formatLatency("list", listNs),
+engine.getWindowStatistics());
                     });
                     run.checkFinalState(engine);
                 }
@@ -47,13 +51,15 @@ public final class ThreadBenchmark {
     }
 
     /** Returns the time of the engine alone. */
-    private static long timeLists(List<BatchList> lists, Engine engine, OutputBuffer output, CRC32C checksum) {
+    private static long timeLists(List<BatchList> lists, Engine engine, OutputBuffer output, CRC32C checksum, Histogram listNs) {
         long elapsedNs = 0;
         for (BatchList list : lists) {
             output.clear();
             long startNs = System.nanoTime();
             int executedCount = engine.executeBatches(list, output);
-            elapsedNs += System.nanoTime() - startNs;
+            long durationNs = System.nanoTime() - startNs;
+listNs.recordValue(durationNs);
+elapsedNs += durationNs;
             if (executedCount != list.getBatchCount()) {
                 throw new IllegalStateException("a list had too many outputs: executedCount=" + executedCount);
             }
