@@ -1,5 +1,7 @@
 package com.lucerna.exchange.replay;
 
+import com.lucerna.exchange.engine.factory.Engines;
+
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.WindowStatistics;
@@ -80,7 +82,10 @@ final class Replayer {
 
     /** Replays up to {@code lastPosition}. */
     Report replayHistory(long lastPosition, Observer observer) {
-        RestoredEpoch start = history.loadStartState();
+        if (threadCount > 1) {
+Thread.ofPlatform().name("warm-up").daemon().start(Engines::warmUpWindows);
+}
+RestoredEpoch start = history.loadStartState();
         var machine = new StateMachine(start.cluster().copyState(), start.engine());
         try (var pipeline = new ReplayPipeline(
                         machine, start.cluster().getOutputHash(), threadCount, slot -> checkSlot(slot, observer));
