@@ -80,7 +80,8 @@ final class WindowHistory {
                 if (draws.drawChance(0.1)) {
                     inputs.add(Inputs.encodeSource(draws.drawInt(0, 3)));
                 }
-                int accountId = FIRST_ACCOUNT_ID + draws.drawInt(0, accountCount - 1);
+                // The accounts take turns, so that some are only makers in a window.
+                int accountId = FIRST_ACCOUNT_ID + (index / 25 + draws.drawInt(0, accountCount / 2)) % accountCount;
                 inputs.add(driver.encodeNextRequests(
                         accountId,
                         Stream.generate(() -> drawCommand(accountId))

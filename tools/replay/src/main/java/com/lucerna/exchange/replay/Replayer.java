@@ -1,10 +1,9 @@
 package com.lucerna.exchange.replay;
 
-import com.lucerna.exchange.engine.factory.Engines;
-
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.WindowStatistics;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.feed.RequestCounter;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
@@ -83,9 +82,9 @@ final class Replayer {
     /** Replays up to {@code lastPosition}. */
     Report replayHistory(long lastPosition, Observer observer) {
         if (threadCount > 1) {
-Thread.ofPlatform().name("warm-up").daemon().start(Engines::warmUpWindows);
-}
-RestoredEpoch start = history.loadStartState();
+            Thread.ofPlatform().name("warm-up").daemon().start(Engines::warmUpWindows);
+        }
+        RestoredEpoch start = history.loadStartState();
         var machine = new StateMachine(start.cluster().copyState(), start.engine());
         try (var pipeline = new ReplayPipeline(
                         machine, start.cluster().getOutputHash(), threadCount, slot -> checkSlot(slot, observer));

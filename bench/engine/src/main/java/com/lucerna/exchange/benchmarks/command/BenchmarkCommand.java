@@ -24,7 +24,7 @@ import picocli.CommandLine.ScopeType;
 @Command(name = "benchmark", description = "Measures the engine alone, with no network or disk.")
 public final class BenchmarkCommand implements Subcommand {
     private static final int MAX_BATCH_SIZE = 10_000;
-private static final int MAX_LIST_KIB = 512;
+    private static final int MAX_LIST_KIB = 512;
 
     private final PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
 
@@ -87,7 +87,8 @@ private static final int MAX_LIST_KIB = 512;
                             split = ",",
                             description = "Thread counts (default: 1,8).")
                     List<Integer> threadCounts,
-            @Option(names = "--list-kib", defaultValue = "512", description = "KiB of inputs in a call (default: 512).") int listKib) {
+            @Option(names = "--list-kib", defaultValue = "512", description = "KiB of inputs in a call (default: 512).")
+                    int listKib) {
         if (listKib < 1 || listKib > MAX_LIST_KIB) {
             throw new UserInputException("--list-kib=" + listKib + " is outside [1, " + MAX_LIST_KIB + "]");
         }
@@ -97,7 +98,8 @@ private static final int MAX_LIST_KIB = 512;
                         "--threads=" + threadCount + " is outside [1, " + Engine.MAX_THREAD_COUNT + "]");
             }
         }
-        ThreadBenchmark.measureThroughput(options.createSettings(seed), threadCounts, listKib << 10, options.repeatCount, out);
+        ThreadBenchmark.measureThroughput(
+                options.createSettings(seed), threadCounts, listKib << 10, options.repeatCount, out);
     }
 
     @Command(name = "checkpoint", description = "Measures latency during a checkpoint, and the time of a restore.")

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.engine.factory;
 
 import com.lucerna.exchange.engine.BatchList;
-
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -56,9 +55,10 @@ final class WarmUpHistory {
     private static final long CASH_UNIT = 1_000_000;
 
     private final Engine engine;
-/** Whether each batch is a parallel window if it may be. Few inputs then prevent that. */
-private final boolean usesWindows;
-private final BatchList batches = new BatchList();
+    /** Whether each batch is a parallel window if it may be. Few inputs then prevent that. */
+    private final boolean usesWindows;
+
+    private final BatchList batches = new BatchList();
 
     private final MessageListWriter inputs = new MessageListWriter();
     private final MessageListWriter commands = new MessageListWriter();
@@ -75,11 +75,11 @@ private final BatchList batches = new BatchList();
 
     /** Takes an engine in the genesis state whose verifier accepts every signature. */
     WarmUpHistory(Engine engine) {
-this(engine, /* usesWindows= */ false);
-}
+        this(engine, /* usesWindows= */ false);
+    }
 
-WarmUpHistory(Engine engine, boolean usesWindows) {
-this.usesWindows = usesWindows;
+    WarmUpHistory(Engine engine, boolean usesWindows) {
+        this.usesWindows = usesWindows;
         this.engine = engine;
     }
 

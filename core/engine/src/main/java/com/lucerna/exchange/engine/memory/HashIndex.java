@@ -33,9 +33,8 @@ public final class HashIndex {
     private final long metadataAddress;
     private final long splitBufferAddress;
     private final Counter entryCount;
-private int directoryMask;
+    private int directoryMask;
     private int segmentCount;
-    
 
     public HashIndex(Store store, String name, int maxEntryCount) {
         long maxSegmentCount = 16 + 3L * maxEntryCount / MAX_SEGMENT_ENTRY_COUNT;
@@ -46,7 +45,7 @@ private int directoryMask;
         segmentsAddress = splitBufferAddress + SEGMENT_BYTES;
         directoryAddress = directory.getAddress();
         metadataAddress = metadata.getAddress();
-entryCount = new Counter(store);
+        entryCount = new Counter(store);
         allocateSegment();
     }
 
@@ -153,7 +152,7 @@ entryCount = new Counter(store);
             directory.ensureUsed(2 * directoryBytes);
             UnsafeApi.copyMemory(directoryAddress, directoryAddress + directoryBytes, directoryBytes);
             UnsafeApi.storeStoreFence();
-directoryMask = 2 * splitBit - 1;
+            directoryMask = 2 * splitBit - 1;
         }
         int sibling = allocateSegment();
         for (int i = (hash & (splitBit - 1)) | splitBit; i <= directoryMask; i += 2 * splitBit) {

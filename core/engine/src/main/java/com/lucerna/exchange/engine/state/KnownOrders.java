@@ -253,7 +253,7 @@ public final class KnownOrders {
     }
 
     /** Forgets one slice of each FIFO's orders whose retention has ended at {@code serviceMs}. A {@code worker} defers their removal from the indexes. */
-public void forgetClosedOrders(int inputBytes, long serviceMs, @Nullable WindowWorker worker) {
+    public void forgetClosedOrders(int inputBytes, long serviceMs, @Nullable WindowWorker worker) {
         int maxCount = computeSliceSize(limitsKnownOrders.getAsBoolean() ? inputBytes : 0);
         forgetDueOrders(closedOrders, maxCount, serviceMs, worker);
         forgetDueOrders(closedWebOrders, maxCount, serviceMs, worker);
@@ -282,7 +282,7 @@ public void forgetClosedOrders(int inputBytes, long serviceMs, @Nullable WindowW
         for (int count = closedWebOrders.getOrderCount(); count > 0; count--) {
             long order = closedWebOrders.removeOldestOrder();
             if (OrderRecord.isRejection(order)) {
-forgetOrder(order, null);
+                forgetOrder(order, null);
             } else {
                 closedWebOrders.appendOrder(order);
             }
@@ -391,7 +391,7 @@ forgetOrder(order, null);
             OrderRecord.prefetchBothLines(queue.getOrder(i));
         }
         for (int i = 0; i < queue.prefetchedCount && includesIndexes; i++) {
-orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
+            orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
             prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(queue.getOrder(i))));
         }
     }

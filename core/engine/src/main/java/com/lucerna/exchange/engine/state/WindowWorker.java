@@ -29,9 +29,9 @@ public abstract class WindowWorker extends CachePadding {
     public abstract void deferRelease(long order, boolean isIndexed);
 
     /** Defers the removal of a closed order from both indexes, and the release of its record. */
-public abstract void deferForgetting(long order);
+    public abstract void deferForgetting(long order);
 
-/** Defers {@link QuoteGroups#addQuoteCount}. */
+    /** Defers {@link QuoteGroups#addQuoteCount}. */
     public abstract void deferQuoteCount(long group, int count);
 
     /** Defers {@link QuoteGroups#recordFill}, which cannot fire the protection. */

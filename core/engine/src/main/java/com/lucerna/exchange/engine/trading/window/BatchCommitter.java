@@ -2,14 +2,12 @@ package com.lucerna.exchange.engine.trading.window;
 
 import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.WorkerPool;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
-import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.BatchSteps;
 import java.util.Arrays;
@@ -27,8 +25,6 @@ final class BatchCommitter {
     private final LongList shrunkGroups = new LongList();
     private final int[] fillCounts = new int[WorkerPool.MAX_WORKER_COUNT];
     private final OutputBuffer unexpectedOutput = new OutputBuffer(0);
-    
-    
 
     BatchCommitter(BatchSteps serialSteps, Window window) {
         state = serialSteps.state;
@@ -36,8 +32,6 @@ final class BatchCommitter {
         this.window = window;
         knownOrders = state.knownOrders;
     }
-
-    
 
     void commitBatches(CommandRunner[] runners) {
         mergeUpdates(runners);

@@ -1,8 +1,5 @@
 package com.lucerna.exchange.engine.trading.window;
 
-import com.lucerna.exchange.engine.state.PositionDirectories;
-import com.lucerna.exchange.engine.state.RuleClocks;
-
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
@@ -18,8 +15,10 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.WindowWorker;
@@ -116,7 +115,7 @@ final class CommandRunner extends WindowWorker {
         deltasByOwner = LongList.createLists(window.workerCount);
         updates = new DeferredUpdates(workerIndex);
         idUpdatesByIndexer = LongList.createLists(window.workerCount);
-clientIdUpdatesByIndexer = LongList.createLists(window.workerCount);
+        clientIdUpdatesByIndexer = LongList.createLists(window.workerCount);
         long outcomeBytes = (long) Window.MAX_COMMAND_COUNT * OUTCOME_BYTES;
         firstOutcome = state.store.createRegion("window outcomes", outcomeBytes).appendBytes(outcomeBytes);
         accountIds = new KeyNumbers(state.store.getHashSeed());
@@ -165,7 +164,7 @@ clientIdUpdatesByIndexer = LongList.createLists(window.workerCount);
         eventLengths.clear();
         updates.clear();
         LongList.clearLists(idUpdatesByIndexer);
-LongList.clearLists(clientIdUpdatesByIndexer);
+        LongList.clearLists(clientIdUpdatesByIndexer);
         openedSlots.clear();
         accountIds.clear();
         records.clear();
@@ -202,11 +201,11 @@ LongList.clearLists(clientIdUpdatesByIndexer);
             long next = getTicket(endRank);
             long message = getMessage(next);
             long account = state.accounts.getStoredAccount(Ticket.ACCOUNT_ID.get(next));
-long session = state.sessions.getSessionOrZero(Ticket.SESSION_ID.get(next));
+            long session = state.sessions.getSessionOrZero(Ticket.SESSION_ID.get(next));
             sum += WireFields.ITEM_LENGTH.get(message)
                     + UnsafeApi.getByte(message + BitUtil.CACHE_LINE_LENGTH / 2)
                     + SessionRecord.SCOPES.get(session)
-+ SessionRecord.SLOT.get(session)
+                    + SessionRecord.SLOT.get(session)
                     + AccountRecord.OPEN_ORDER_COUNT.get(account)
                     + AccountRecord.ORDERED_WINDOW.get(account);
         }
@@ -227,7 +226,9 @@ long session = state.sessions.getSessionOrZero(Ticket.SESSION_ID.get(next));
     private void addToGroup(long next) {
         int kind = Ticket.KIND.get(next);
         if (kind == Ticket.PLACEMENT) {
-prefetcher.touchLine(PositionDirectories.getHomeSlot(state.accounts.getStoredAccount(Ticket.ACCOUNT_ID.get(next)), WireFields.MARKET_ID.get(getMessage(next))));
+            prefetcher.touchLine(PositionDirectories.getHomeSlot(
+                    state.accounts.getStoredAccount(Ticket.ACCOUNT_ID.get(next)),
+                    WireFields.MARKET_ID.get(getMessage(next))));
             steps.prefetcher.addPlacement(getMessage(next), state.accounts.getPositionAt(Ticket.TARGET.get(next)));
             return;
         }
@@ -382,14 +383,16 @@ prefetcher.touchLine(PositionDirectories.getHomeSlot(state.accounts.getStoredAcc
 
     private void addClientIdUpdate(long order, int update) {
         int hash = state.knownOrders.computeClientIdHash(order);
-        clientIdUpdatesByIndexer[window.getPartitionIndexer(hash)].addValue((long) hash << Integer.SIZE | Integer.toUnsignedLong(update));
+        clientIdUpdatesByIndexer[window.getPartitionIndexer(hash)].addValue(
+                (long) hash << Integer.SIZE | Integer.toUnsignedLong(update));
     }
 
     /** Does the work on the indexes that depends on no command of the window. One worker calls it after its commands, while no other uses an index. */
     void maintainIndexes() {
         for (int batch = 0; batch < window.batchCount; batch++) {
             window.loadClocks(state, batch);
-            state.knownOrders.forgetClosedOrders(window.getInputLength(batch), RuleClocks.getServiceMs(state.global), this);
+            state.knownOrders.forgetClosedOrders(
+                    window.getInputLength(batch), RuleClocks.getServiceMs(state.global), this);
         }
         state.knownOrders.orderById.growBuckets();
     }

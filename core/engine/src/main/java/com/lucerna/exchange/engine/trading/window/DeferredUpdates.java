@@ -5,6 +5,7 @@ final class DeferredUpdates {
     // The kinds of an update, whose subject is an order index or a group index.
     /** An order with a client order id has closed. */
     static final int RETAIN = 0;
+
     static final int ADD_QUOTE = 1;
     static final int REMOVE_QUOTE = 2;
     /** It takes the next of the worker's {@link #fillNotionals}. */

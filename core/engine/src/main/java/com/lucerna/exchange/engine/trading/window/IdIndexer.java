@@ -1,7 +1,6 @@
 package com.lucerna.exchange.engine.trading.window;
 
 import com.lucerna.exchange.engine.memory.HashIndex;
-
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
@@ -13,7 +12,7 @@ final class IdIndexer {
 
     private final KnownOrders knownOrders;
     private final Prefetcher prefetcher = new Prefetcher();
-private final long[] slots = new long[GROUP_SIZE];
+    private final long[] slots = new long[GROUP_SIZE];
 
     IdIndexer(KnownOrders knownOrders) {
         this.knownOrders = knownOrders;

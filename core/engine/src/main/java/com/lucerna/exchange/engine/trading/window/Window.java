@@ -1,9 +1,8 @@
 package com.lucerna.exchange.engine.trading.window;
 
-import com.lucerna.exchange.engine.memory.HashIndex;
-
 import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.SerialReason;
+import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.WorkerPool;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Markets;

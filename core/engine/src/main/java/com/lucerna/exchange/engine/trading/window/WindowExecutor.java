@@ -48,7 +48,7 @@ final class WindowExecutor implements AutoCloseable {
         window = new Window(workerCount);
         window.number = firstNumber;
         balancer = new LoadBalancer(window);
-state.knownOrders.orderByClientId.separatePartitions();
+        state.knownOrders.orderByClientId.separatePartitions();
         slices = new SliceScanner[workerCount];
         indexers = new IdIndexer[workerCount];
         workerSteps = new BatchSteps[workerCount];
@@ -143,7 +143,7 @@ state.knownOrders.orderByClientId.separatePartitions();
             }
             for (CommandRunner runner : runners) {
                 indexers[workerIndex].applyUpdates(runner.idUpdatesByIndexer[workerIndex]);
-indexers[workerIndex].applyClientIdUpdates(runner.clientIdUpdatesByIndexer[workerIndex]);
+                indexers[workerIndex].applyClientIdUpdates(runner.clientIdUpdatesByIndexer[workerIndex]);
             }
             settlers[workerIndex].settleCommands(runners, output, startOffset);
         });
