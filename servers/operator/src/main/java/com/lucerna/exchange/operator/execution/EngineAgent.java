@@ -24,9 +24,9 @@ public final class EngineAgent implements Agent {
     private static final int MAX_SLOTS_PER_FEED_QUERY = 16;
 
     /** A shorter run of batches executes one at a time, so that each result leaves at once. */
-    private static final int MIN_RUN_BYTES = 16 << 10;
+    private static final int MIN_RUN_BYTES = 32 << 10;
     /** A run is this fraction of the backlog, so that the later stages work meanwhile. */
-    private static final int RUNS_PER_BACKLOG = 4;
+    private static final int RUNS_PER_BACKLOG = 2;
 
     private static final long GAUGE_INTERVAL_NS = 50_000_000;
 
