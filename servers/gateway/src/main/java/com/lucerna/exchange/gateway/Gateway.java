@@ -61,6 +61,7 @@ public final class Gateway {
         this.settings = settings;
         this.directory = directory;
         this.watermarkStore = watermarkStore;
+        watermarkStore.staggerBackgroundSyncs(gatewayIndex);
         this.metrics = metrics;
     }
 

@@ -16,8 +16,11 @@ final class ShardFeeds {
     /** Well below the queue at which a relay closes a link. */
     private static final long MAX_SINK_QUEUE_BYTES = 8 << 20;
 
-    /** One TCP connection between hosts carries less than a whole feed at the highest rates (journal/feed-cursors.md). */
-    private static final int FEED_SHARD_LINK_COUNT = 4;
+    /**
+     * One TCP connection between hosts carries less than a whole feed at the highest rates. Each further link costs a write to
+     * every subscriber of several markets in each interval (journal/feed-cursors.md).
+     */
+    private static final int FEED_SHARD_LINK_COUNT = 2;
 
     private final Feeds operatorFeeds;
     private final @Nullable Feeds relayedFeeds;
