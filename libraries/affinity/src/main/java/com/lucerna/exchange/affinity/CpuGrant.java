@@ -36,6 +36,10 @@ final class CpuGrant {
     private int busyIntervalCount;
     private int idleIntervalCount;
     private @Nullable CpuClaim claim;
+
+    /** The CPU to which the thread moves after this interval, when the threads of all processes have left it. */
+    private @Nullable CpuClaim nextClaim;
+
     private @Nullable HaltPreventer haltPreventer;
 
     CpuGrant(CpuRequest request, int threadId) {
@@ -54,6 +58,10 @@ final class CpuGrant {
         lastRunnableNs = times.runNs() + waitNs;
         isContended |= claim != null && request.directory == null && waitNs - lastWaitNs > MAX_WAIT_NS;
         lastWaitNs = waitNs;
+        if (claim != null && nextClaim != null) {
+            claim.release();
+            useClaim(nextClaim);
+        }
         long workCount = request.getWorkCount();
         boolean isBusy = workCount - lastWorkCount >= MIN_BUSY_WORK_COUNT;
         lastWorkCount = workCount;
@@ -131,15 +139,21 @@ final class CpuGrant {
         if (newClaim == null) {
             return false;
         }
-        if (claim != null) {
-            claim.release();
-        }
-        claim = newClaim;
         isClaimExclusive = isExclusive;
+        if (claim == null) {
+            useClaim(newClaim);
+        } else {
+            nextClaim = newClaim;
+        }
+        return true;
+    }
+
+    private void useClaim(CpuClaim newClaim) {
+        claim = newClaim;
+        nextClaim = null;
         lastWaitNs = UNKNOWN;
         isContended = false;
         request.setGranted(true);
-        return true;
     }
 
     /** Keeps the CPU of a disk writer from halting, unless another process does. */
@@ -168,6 +182,10 @@ final class CpuGrant {
         if (claim != null) {
             claim.release();
             claim = null;
+        }
+        if (nextClaim != null) {
+            nextClaim.release();
+            nextClaim = null;
         }
     }
 }

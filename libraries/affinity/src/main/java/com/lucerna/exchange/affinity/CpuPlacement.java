@@ -203,8 +203,9 @@ public final class CpuPlacement {
             grant.releaseIfOthersStarve(saturatedIntervalCount, isOutranked);
             if (grant.needsCpu()) {
                 if (!isOutranked) {
+                    // An exchange holds two CPUs for one interval.
                     int minUnclaimedCount =
-                            grant.hasCpu() ? 0 : CpuChooser.getMinUnclaimedCount(allowedCpus.cardinality());
+                            CpuChooser.getMinUnclaimedCount(allowedCpus.cardinality()) - (grant.hasCpu() ? 1 : 0);
                     claimCpu(
                             grant,
                             claims,

@@ -92,6 +92,26 @@ class CpuPlacementTest {
     }
 
     @Test
+    void movesToAnotherCpuOnlyAfterOtherThreadsHadAnIntervalToLeaveIt() throws Exception {
+        var grant = new CpuGrant(CpuRequest.forServer(), 1);
+        Map<Integer, Integer> cpusByThreadId = new LinkedHashMap<>();
+        grant.tryClaimCpu(namespace, 7, /* isExclusive= */ true);
+        grant.tryClaimCpu(namespace, 6, /* isExclusive= */ true);
+        grant.addThreads(cpusByThreadId);
+        assertThat(cpusByThreadId).containsEntry(1, 7);
+        assertThat(CpuClaim.readTable(namespace).claimedCpus().stream()).containsExactly(6, 7);
+
+        grant.updateActivity(CpuClaim.readTable(namespace), new ThreadTimes(0, 0));
+        grant.addThreads(cpusByThreadId);
+        assertThat(cpusByThreadId).containsEntry(1, 6);
+        assertThat(CpuClaim.readTable(namespace).claimedCpus().stream()).containsExactly(6);
+
+        grant.tryClaimCpu(namespace, 5, /* isExclusive= */ true);
+        grant.releaseCpu();
+        assertThat(CpuClaim.readTable(namespace).claimedCpus().stream()).isEmpty();
+    }
+
+    @Test
     void givesACpuBackOnlyWhileABusyThreadWaitsOnSaturatedCpus() throws Exception {
         CpuRequest request = addProcesses(1, CpuRequest::forServer).getFirst();
         runProcesses(2);
