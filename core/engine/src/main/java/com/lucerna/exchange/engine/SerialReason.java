@@ -28,6 +28,8 @@ public enum SerialReason {
     WEB_ORDER,
     /** It had a client order id that is in use. */
     DUPLICATE_ID,
-    /** It had the first quote of a group, or its orders could have fired a protection. */
+    /** It had an order whose price could make a stop on the last price due. */
+LAST_PRICE_STOP,
+/** It had the first quote of a group, or its orders could have fired a protection. */
     QUOTE_GROUP
 }

@@ -51,7 +51,8 @@ final class WindowHistory {
     private final double reduceOnlyProbability;
     private final double quoteProbability;
     private final double settingProbability;
-    private final int maxLots;
+    private final boolean hasStopTerms;
+private final int maxLots;
     private final Map<Integer, Long> marksTicks = new TreeMap<>();
     private final Map<Integer, List<KnownOrder>> ordersByAccountId = new HashMap<>();
 
@@ -68,7 +69,8 @@ final class WindowHistory {
         reduceOnlyProbability = draws.pickOne(0.0, 0.02, 0.1);
         quoteProbability = draws.pickOne(0.0, 0.05, 0.3);
         settingProbability = draws.pickOne(0.0, 0.3);
-        maxLots = draws.pickOne(3, 20, 20);
+        hasStopTerms = draws.drawChance(0.5);
+maxLots = draws.pickOne(3, 20, 20);
     }
 
     void runBatches(int batchCount) {
@@ -201,7 +203,7 @@ final class WindowHistory {
 
     private EncodedMessage drawSerialCommand() {
         int marketId = drawMarketId();
-        return switch (draws.drawInt(0, 5)) {
+        return switch (draws.drawInt(0, hasStopTerms ? 9 : 5)) {
             case 0 -> Commands.encodeMassCancel(draws.drawInt(0, marketCount), SideFilter.BOTH);
             case 1 -> Commands.encodeWithdraw(1L << draws.drawInt(20, 36));
             case 2 -> QuoteMessages.encodeProtection(0, 0, 0, 0, 0);
@@ -210,11 +212,28 @@ final class WindowHistory {
                 order.clientOrderId = "id-" + draws.drawInt(0, clientOrderCount);
                 yield order.encodeCommand();
             }
-            default -> {
+            case 6, 7, 8, 9 -> drawStop(marketId).encodeCommand();
+default -> {
                 marksTicks.merge(marketId, (long) draws.drawInt(-15, 15), Long::sum);
                 yield Commands.encodePriceReport(Map.of(marketId, marksTicks.get(marketId)));
             }
         };
+    }
+
+    /** A stop that follows the last price, trails, or ends with its position. */
+    private OrderRequest drawStop(int marketId) {
+        Side side = draws.pickOne(Side.BUY, Side.SELL);
+        var stop = new OrderRequest(marketId, side, draws.drawInt(1, maxLots), 0);
+        stop.isStop = true;
+        stop.isMarket = true;
+        stop.timeInForce = TimeInForce.IOC;
+        stop.triggerKind = side == Side.BUY ? TriggerKind.MARK_AT_OR_ABOVE : TriggerKind.MARK_AT_OR_BELOW;
+        stop.followsLastPrice = draws.drawChance(0.5);
+        stop.endsWithPosition = draws.drawChance(0.5);
+        stop.isReduceOnly = stop.endsWithPosition;
+        stop.callbackPpm = draws.pickOne(0, 0, 0, 20_000);
+        stop.triggerPriceTicks = stop.callbackPpm != 0 ? 0 : marksTicks.get(marketId) + (side == Side.BUY ? 1L : -1L) * draws.drawInt(5, 40);
+        return stop;
     }
 
     private OrderRequest drawOrder() {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.trading.window;
 
+import com.lucerna.exchange.engine.state.Sides;
+
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
@@ -250,6 +252,11 @@ final class CommandPlanner extends CachePadding {
             senders.addCost(0, 1);
             return null;
         }
+        int side = WireFields.SIDE.get(message);
+        long priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? bounds.getBandEdgeTicks(marketId, side) : WireFields.PRICE_TICKS.get(message);
+        if (bounds.canReachStop(marketId, side, priceTicks)) {
+            return SerialReason.LAST_PRICE_STOP;
+        }
         long lots = bounds.clampLots(marketId, WireFields.QUANTITY_LOTS.get(message));
         senders.addCost(bounds.getCost(marketId, lots), 1);
         return isPostOnly ? null : addTaker(ticket, marketId, lots);
@@ -293,6 +300,14 @@ final class CommandPlanner extends CachePadding {
         if (!bounds.isListed(marketId)) {
             // The placement has ended the window.
             return SerialReason.OTHER_COMMAND;
+        }
+        // A price of 0 keeps one that cannot reach a stop, or the limits exclude all. The side of an order of the window is not known.
+        long priceTicks = WireFields.AMEND_PRICE_TICKS.get(message);
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            long testedTicks = priceTicks == 0 && side == Sides.SELL ? Long.MAX_VALUE : priceTicks;
+            if ((target < 0 || side == OrderRecord.getSide(order)) && bounds.canReachStop(marketId, side, testedTicks)) {
+                return SerialReason.LAST_PRICE_STOP;
+            }
         }
         // Earlier commands of the window have counted the lots that they added.
         long lots = Math.max(
@@ -345,22 +360,26 @@ final class CommandPlanner extends CachePadding {
             return SerialReason.QUOTE_GROUP;
         }
         minHeadroom = Math.min(minHeadroom, QuoteGroups.getHeadroom(group));
+        boolean canReachStop = false;
         for (MassQuoteDecoder.BidsDecoder bids = massQuote.bids(); bids.hasNext(); ) {
-            senders.addCost(
-                    bounds.getCost(
-                            marketId, bounds.clampLots(marketId, bids.next().lots())),
-                    1);
+            canReachStop |= addQuote(marketId, Sides.BUY, bids.next().priceTicks(), bids.lots());
         }
         for (MassQuoteDecoder.AsksDecoder asks = massQuote.asks(); asks.hasNext(); ) {
-            senders.addCost(
-                    bounds.getCost(
-                            marketId, bounds.clampLots(marketId, asks.next().lots())),
-                    1);
+            canReachStop |= addQuote(marketId, Sides.SELL, asks.next().priceTicks(), asks.lots());
+        }
+        if (canReachStop) {
+            return SerialReason.LAST_PRICE_STOP;
         }
         state.accounts.claimPosition(Ticket.ACCOUNT_ID.get(ticket), marketId);
         Ticket.addFlag(ticket, Ticket.USES_BUDGET);
         sendTicket(ticket, marketId);
         return null;
+    }
+
+    /** Charges the sender for one level, and returns {@link MarketBounds#canReachStop}. */
+    private boolean addQuote(int marketId, int side, int priceTicks, int lots) {
+        senders.addCost(bounds.getCost(marketId, bounds.clampLots(marketId, lots)), 1);
+        return bounds.canReachStop(marketId, side, priceTicks);
     }
 
     /** The message of a switch that spares stops has the same fields. */

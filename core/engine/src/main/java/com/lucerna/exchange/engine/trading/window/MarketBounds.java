@@ -17,6 +17,12 @@ final class MarketBounds {
     private static final int COST_PER_LOT = 1;
     private static final int TRADE_NOTIONAL_PER_LOT = 2;
     private static final int MAX_NOTIONAL_PER_LOT = 3;
+    // The prices from which a trade makes a stop on the last price due.
+    private static final int RISING_LIMIT = 4;
+    private static final int FALLING_LIMIT = 5;
+    // The edges of the band.
+    private static final int MAX_BUY_TICKS = 6;
+    private static final int MIN_SELL_TICKS = 7;
 
     private final long[] values = new long[(EngineLimits.MAX_MARKET_ID + 1) * STRIDE];
 
@@ -39,7 +45,10 @@ final class MarketBounds {
         setValue(market, COST_PER_LOT, costPerLot);
         setValue(market, TRADE_NOTIONAL_PER_LOT, market.getNotional(1, Math.max(maxTicks, bidTicks)));
         setValue(market, MAX_NOTIONAL_PER_LOT, market.getMaxNotional(1));
-        if (markTicks == 0) {
+        setValue(market, MAX_BUY_TICKS, maxTicks);
+setValue(market, MIN_SELL_TICKS, market.getBandEdgeTicks(Sides.SELL));
+surveyStops(market);
+if (markTicks == 0) {
             return 0;
         }
         long adverseTicks = Math.max(0, Math.max(bidTicks - markTicks, markTicks - getBestTicks(market, Sides.SELL)));
@@ -50,6 +59,27 @@ final class MarketBounds {
                 + Math.ceilDiv(Arithmetic.MILLION, market.getNotional(1, markTicks));
         // The open lots of both sides are at most twice the exposure that the initial margin is for.
         return Math.ceilDiv(2 * lotLossPpm * Arithmetic.MILLION, market.getMinMarginPpm());
+    }
+
+    /** A trade has a price from its sell order's to its buy order's. If a resting order is beyond a limit, so is every new one. */
+    private void surveyStops(Market market) {
+        long risingTicks = market.triggers.findLastPriceLimit(Sides.BUY);
+        long fallingTicks = market.triggers.findLastPriceLimit(Sides.SELL);
+        boolean isBookBeyond = market.triggers.followsLastPrice()
+                && (market.getBook(Sides.BUY).isReachedBy(Math.clamp(risingTicks, 0, Integer.MAX_VALUE))
+                        || market.getBook(Sides.SELL).isReachedBy(Math.clamp(fallingTicks, 0, Integer.MAX_VALUE)));
+        setValue(market, RISING_LIMIT, isBookBeyond ? Long.MIN_VALUE : risingTicks);
+        setValue(market, FALLING_LIMIT, isBookBeyond ? Long.MAX_VALUE : fallingTicks);
+    }
+
+    /** Returns whether an order at this price could lead to a trade that makes a stop due. */
+    boolean canReachStop(int marketId, int side, long priceTicks) {
+        return side == Sides.BUY ? priceTicks >= values[marketId * STRIDE + RISING_LIMIT] : priceTicks <= values[marketId * STRIDE + FALLING_LIMIT];
+    }
+
+    /** Returns the price of a market order. */
+    long getBandEdgeTicks(int marketId, int side) {
+        return values[marketId * STRIDE + (side == Sides.BUY ? MAX_BUY_TICKS : MIN_SELL_TICKS)];
     }
 
     boolean isListed(int marketId) {

@@ -41,11 +41,8 @@ final class WindowScanner {
         if (!state.getRules().reservesOrderIds()) {
             return SerialReason.EARLIER_RULES;
         }
-        // A fill can make a stop on the last price due, and can remove the stops that end with a position.
-        if (GlobalRecord.HAS_STOP_TERMS.get(state.global) != 0) {
-            return SerialReason.PENDING_WORK;
-        }
-        // Without a scan or a hold, every account has settled its funding and has its maintenance margin, which fills
+        
+// Without a scan or a hold, every account has settled its funding and has its maintenance margin, which fills
         // preserve.
         if (GlobalRecord.HOLD_STAGE.get(state.global) != 0
                 || GlobalRecord.INSURANCE_CLAIM_TOTAL.get(state.global) != 0
