@@ -81,7 +81,7 @@ public final class LastOrderEvents {
         };
     }
 
-    private boolean isTracking() {
+    public boolean isTracking() {
         return GlobalRecord.FIRST_TRACKED_ORDER_ID.get(global) != 0;
     }
 }

@@ -89,7 +89,7 @@ final class OperatorServer {
                 volumes.snapshotVolume(),
                 rulesVersion -> Engines.startRestore(OperatorNode.SIGNATURE_VERIFIER, rulesVersion),
                 Thread.ofPlatform().name("snapshot-preload").daemon()::start);
-        WarmUp.startCompilerWarmUp();
+        WarmUp.startCompilerWarmUp(preload.isPresent() && OperatorSettings.DEFAULT.selectEngineThreadCount() > 1);
         OperatorNode.SIGNATURE_VERIFIER.startThreads();
 
         LogSettings logSettings = OperatorLog.loadSettings(deployment);

@@ -38,7 +38,7 @@ final class WindowScanner {
     /** Returns why no window can begin in the present state, or null. */
     @Nullable
     SerialReason checkState() {
-        if (!state.getRules().reservesOrderIds()) {
+        if (!state.getRules().reservesOrderIds() || !state.lastOrderEvents.isTracking()) {
             return SerialReason.EARLIER_RULES;
         }
         
