@@ -4,7 +4,7 @@ package com.lucerna.exchange.engine;
 public enum SerialReason {
     /** The thread count is 1. */
     ONE_THREAD,
-    /** Too few commands were left in the list. */
+    /** The backlog was short or had just begun, or too few commands were left in the list. */
     SHORT_LIST,
     /** Windows have been slower than one thread, or the speed of that was being measured. */
     SPEED,
@@ -29,7 +29,7 @@ public enum SerialReason {
     /** It had a client order id that is in use. */
     DUPLICATE_ID,
     /** It had an order whose price could make a stop on the last price due. */
-LAST_PRICE_STOP,
-/** It had the first quote of a group, or its orders could have fired a protection. */
+    LAST_PRICE_STOP,
+    /** It had the first quote of a group, or its orders could have fired a protection. */
     QUOTE_GROUP
 }

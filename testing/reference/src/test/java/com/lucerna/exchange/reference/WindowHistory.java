@@ -52,7 +52,7 @@ final class WindowHistory {
     private final double quoteProbability;
     private final double settingProbability;
     private final boolean hasStopTerms;
-private final int maxLots;
+    private final int maxLots;
     private final Map<Integer, Long> marksTicks = new TreeMap<>();
     private final Map<Integer, List<KnownOrder>> ordersByAccountId = new HashMap<>();
 
@@ -70,7 +70,7 @@ private final int maxLots;
         quoteProbability = draws.pickOne(0.0, 0.05, 0.3);
         settingProbability = draws.pickOne(0.0, 0.3);
         hasStopTerms = draws.drawChance(0.5);
-maxLots = draws.pickOne(3, 20, 20);
+        maxLots = draws.pickOne(3, 20, 20);
     }
 
     void runBatches(int batchCount) {
@@ -213,7 +213,7 @@ maxLots = draws.pickOne(3, 20, 20);
                 yield order.encodeCommand();
             }
             case 6, 7, 8, 9 -> drawStop(marketId).encodeCommand();
-default -> {
+            default -> {
                 marksTicks.merge(marketId, (long) draws.drawInt(-15, 15), Long::sum);
                 yield Commands.encodePriceReport(Map.of(marketId, marksTicks.get(marketId)));
             }
@@ -232,7 +232,9 @@ default -> {
         stop.endsWithPosition = draws.drawChance(0.5);
         stop.isReduceOnly = stop.endsWithPosition;
         stop.callbackPpm = draws.pickOne(0, 0, 0, 20_000);
-        stop.triggerPriceTicks = stop.callbackPpm != 0 ? 0 : marksTicks.get(marketId) + (side == Side.BUY ? 1L : -1L) * draws.drawInt(5, 40);
+        stop.triggerPriceTicks = stop.callbackPpm != 0
+                ? 0
+                : marksTicks.get(marketId) + (side == Side.BUY ? 1L : -1L) * draws.drawInt(5, 40);
         return stop;
     }
 

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.engine.trading.window;
 
-import com.lucerna.exchange.engine.state.Sides;
-
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
@@ -17,6 +15,7 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.QuoteGroups;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.BatchSteps;
 import com.lucerna.exchange.engine.trading.RequestSequencer;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
@@ -253,7 +252,9 @@ final class CommandPlanner extends CachePadding {
             return null;
         }
         int side = WireFields.SIDE.get(message);
-        long priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? bounds.getBandEdgeTicks(marketId, side) : WireFields.PRICE_TICKS.get(message);
+        long priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0
+                ? bounds.getBandEdgeTicks(marketId, side)
+                : WireFields.PRICE_TICKS.get(message);
         if (bounds.canReachStop(marketId, side, priceTicks)) {
             return SerialReason.LAST_PRICE_STOP;
         }
@@ -301,11 +302,13 @@ final class CommandPlanner extends CachePadding {
             // The placement has ended the window.
             return SerialReason.OTHER_COMMAND;
         }
-        // A price of 0 keeps one that cannot reach a stop, or the limits exclude all. The side of an order of the window is not known.
+        // A price of 0 keeps one that cannot reach a stop, or the limits exclude all. The side of an order of the
+        // window is not known.
         long priceTicks = WireFields.AMEND_PRICE_TICKS.get(message);
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
             long testedTicks = priceTicks == 0 && side == Sides.SELL ? Long.MAX_VALUE : priceTicks;
-            if ((target < 0 || side == OrderRecord.getSide(order)) && bounds.canReachStop(marketId, side, testedTicks)) {
+            if ((target < 0 || side == OrderRecord.getSide(order))
+                    && bounds.canReachStop(marketId, side, testedTicks)) {
                 return SerialReason.LAST_PRICE_STOP;
             }
         }

@@ -46,9 +46,9 @@ final class MarketBounds {
         setValue(market, TRADE_NOTIONAL_PER_LOT, market.getNotional(1, Math.max(maxTicks, bidTicks)));
         setValue(market, MAX_NOTIONAL_PER_LOT, market.getMaxNotional(1));
         setValue(market, MAX_BUY_TICKS, maxTicks);
-setValue(market, MIN_SELL_TICKS, market.getBandEdgeTicks(Sides.SELL));
-surveyStops(market);
-if (markTicks == 0) {
+        setValue(market, MIN_SELL_TICKS, market.getBandEdgeTicks(Sides.SELL));
+        surveyStops(market);
+        if (markTicks == 0) {
             return 0;
         }
         long adverseTicks = Math.max(0, Math.max(bidTicks - markTicks, markTicks - getBestTicks(market, Sides.SELL)));
@@ -74,7 +74,9 @@ if (markTicks == 0) {
 
     /** Returns whether an order at this price could lead to a trade that makes a stop due. */
     boolean canReachStop(int marketId, int side, long priceTicks) {
-        return side == Sides.BUY ? priceTicks >= values[marketId * STRIDE + RISING_LIMIT] : priceTicks <= values[marketId * STRIDE + FALLING_LIMIT];
+        return side == Sides.BUY
+                ? priceTicks >= values[marketId * STRIDE + RISING_LIMIT]
+                : priceTicks <= values[marketId * STRIDE + FALLING_LIMIT];
     }
 
     /** Returns the price of a market order. */

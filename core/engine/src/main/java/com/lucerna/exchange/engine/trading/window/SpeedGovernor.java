@@ -17,6 +17,7 @@ final class SpeedGovernor {
     private static final long SAMPLE_BYTES = 256 << 10;
     /** The first periods are shorter, because the first samples may precede the compilation. */
     private static final long MAX_PERIOD_BYTES = 256 * SAMPLE_BYTES;
+
     private static final int KIB = 1_024;
 
     private long creditNs = INITIAL_CREDIT_NS;
@@ -26,6 +27,7 @@ final class SpeedGovernor {
     private long sampledBytes;
     /** A sample is its fastest run, because its first runs find their records in the workers' caches. */
     private long minNsPerKib = Long.MAX_VALUE;
+
     private long serialNsPerKib;
 
     boolean allowsWindow() {

@@ -41,8 +41,8 @@ final class WindowScanner {
         if (!state.getRules().reservesOrderIds() || !state.lastOrderEvents.isTracking()) {
             return SerialReason.EARLIER_RULES;
         }
-        
-// Without a scan or a hold, every account has settled its funding and has its maintenance margin, which fills
+
+        // Without a scan or a hold, every account has settled its funding and has its maintenance margin, which fills
         // preserve.
         if (GlobalRecord.HOLD_STAGE.get(state.global) != 0
                 || GlobalRecord.INSURANCE_CLAIM_TOTAL.get(state.global) != 0

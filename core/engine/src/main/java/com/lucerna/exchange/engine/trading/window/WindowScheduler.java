@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class WindowScheduler {
     /** Fewer commands do not repay the barriers of a window. */
     private static final int MIN_COMMAND_COUNT = 192;
-    /** A shorter list means a short backlog. A worker that has to wake or to wait for a CPU would delay that by more than it saves. */
-    private static final int MIN_LIST_BYTES = 128 << 10;
+
     /** About that many commands. */
     private static final int MIN_WINDOW_BYTES = 8 << 10;
 
@@ -30,6 +29,7 @@ public final class WindowScheduler {
 
     private final BatchExecutor batchExecutor;
     private final BatchSteps serialSteps;
+    private final BacklogMeter backlog = new BacklogMeter();
     private final SpeedGovernor governor = new SpeedGovernor();
 
     private @Nullable WindowExecutor executor;
@@ -86,11 +86,12 @@ public final class WindowScheduler {
 
         maxOutputLength = (long) output.getLength() + BatchList.MAX_OUTPUT_BYTES;
         int batchCount = batches.getBatchCount();
+        boolean isSustained = isForced || backlog.recordList(batches.getInputBytes(), WorkerPool.readClockNs());
         while (nextIndex < batchCount && output.getLength() < maxOutputLength) {
             SerialReason reason;
             if (threadCount == 1) {
                 executeSerially(batches, batchCount, batchCount, SerialReason.ONE_THREAD, output);
-            } else if (!isForced && batches.getInputBytes() < MIN_LIST_BYTES) {
+            } else if (!isSustained) {
                 executeSerially(batches, batchCount, batchCount, SerialReason.SHORT_LIST, output);
             } else if ((reason = claimExecutor().scanner.checkState()) != null) {
                 executeSerially(batches, nextIndex + 1, batchCount, reason, output);
