@@ -144,3 +144,8 @@ Running the web API on a shard's thread would put over 100 µs a call on the ord
 With eight shards and eight load threads, five operators asked for 28 of 32 CPUs. The p99 on 4 million orders was 31 ms, with
 a send lag of 22 ms. A local run now has one shard and one load thread fewer for each operator beyond three. The p99 was then
 7.5 ms, with a send lag of 2.7 ms and a third of a CPU of steal (one run each). Five logs share the disk.
+
+## An exchange takes two intervals
+
+A thread that exchanged its CPU moved at once, but other processes take their threads off a claimed CPU only in their next interval. For up to 250 ms it could then yield to snapshots and compilers.
+It now claims the new CPU in one interval and moves in the next. This was found by reading the code, in the search for [stalls at the start of a snapshot](slowest-log.md), and its gain was not measured.

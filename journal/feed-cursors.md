@@ -92,3 +92,14 @@ Marked gaps came only with a released server, or after an operator's restart or 
 In the upgrade at 10,000 trades/s, on an overloaded host, `upgrade run` timed out after 180 s while it waited for a restarted server. Trading and feeds went on.
 That server was first taken for the archive, which its log shows to have been back in 5 s. It was the first gateway: its restart took 7 s, so it was excluded from the witnesses, and the
 three gateways of b9a7f895 could not confirm its readmission. That build lacked the [fix](witness-set.md#independent-test). With it, the same upgrade completes although that gateway's start is paused for 8 s.
+
+## One interval instead of three
+After the changes above, the feed's p99 on `reference.toml` rose from 4.1-4.9 to 6.9-12.6 ms. The guess was the interval of 4 ms. It was wrong: with the interval forced to 0.8 ms in half
+of the periods of one run, the median was 3.2 against 3.3 ms. That workload has about 200,000 events a second, below the threshold.
+
+By the code, the four links were one cause. An operator writes to them one after another. The first frame to arrive started a publication, and the other three waited for the next one, at the
+root gateway and again behind its relay. Now the operator alone paces events, and gateways pass them on at once. That adds writes to subscribers, so a feed shard has two links instead of four. The log has one
+connection with about as many bytes, so it should reach a limit first.
+
+The other cause is scheduling. With 25 CPUs claimed, the feed shards ran 1.2 to 1.4 CPUs and waited 1.2 to 1.7. With 21 claimed they waited 0.25. That fits Linux's search for an idle CPU,
+which ends when the machine is about 85% busy.

@@ -134,3 +134,55 @@ The median p99 fell from 1.97 to 1.50 ms, which is 1.1 times Aeron's. The ranges
 
 Both builds have stalls of 20 to 40 ms without steal, but only the newer code has had long series of them, in two of its four runs on a quiet host.
 In the last run the p99 was 1.54 ms during checkpoints and 9.6 ms outside them. Whether the code or the host's disk causes the series is unknown.
+
+## A second search, which also missed the requirement
+
+The same kind of temporary build traced 02c7b2fe and its successors, with random settings every 0.27 s. The hosts were busier than before, with 0.1 to 2.4 CPUs of steal.
+"Typical p99" is the median p99 of those periods. Times are in µs. "Tail" is the slowest 2% of the messages in the quieter half of the periods.
+
+| Stage, with 4 million orders and 0.25 CPUs of steal | p50 | Tail |
+| --- | --- | --- |
+| Client to gateway | 23 | 78 |
+| Gateway to append | 76 | 100 |
+| Append to the first, second and third disk | 389, 492, 595 | 591, 731, 887 |
+| Third disk to verified | 62 | 89 |
+| Verified to gateway | 54 | 95 |
+| Gateway to client | 33 | 105 |
+| Total | 845 | 1,354 |
+
+Half of those periods had engines that blocked instead of polling, or order ports too. Bursts hold 12% of the messages and half of the tail.
+
+**The roofline.** A trace of the block layer shows one write and one flush in each 110 µs. A log's write ends in the same interrupt as another log's flush, at which the kernel has already
+started the next flush. So each log writes in one such slot, waits through the second, and flushes in the third. A random instant is on all three disks 1.75 to 2 such cycles later.
+Three writers in C, with no exchange at all, had a p50 of 433 and a p99 of 648 µs. The six hops add 250 µs at the median and 470 in the tail. That makes 0.9 to 1.1 ms with a
+perfect log writer, against 1.38 measured. The target of 0.65 ms is below what this disk allows three logs.
+
+| Three writers in C | Sync p50 | All disks, p50 / p90 / p99 | The same beside 15 more polling CPUs, under steal |
+| --- | --- | --- | --- |
+| `SCHED_FIFO` on the interrupt's CPU, as in the product | 239 | 433 / 558 / 648 | 569 / 1,534 / 3,125 |
+| Normal priority | 200 | 364 / 530 / 766 | 584 / 1,598 / 3,625 |
+| Nice value of -20, and an idle-priority thread against halts | 224 | 405 / 553 / 733 | 576 / 1,785 / 7,141 |
+| That thread in a session of its own | 215 | 409 / 591 / 826 | 721 / 6,298 / 23,204 |
+| A sleep after each sync, so that the kernel's worker runs first | 250 | 460 / 583 / 696 | 614 / 1,737 / 3,521 |
+| Each on a CPU of its own | 258 | 485 / 607 / 775 | 635 / 2,846 / 5,072 |
+| One thread that writes and one that flushes, for each log | 320 | 497 / 683 / 1,545 | 1,226 / 14,510 / 28,967 |
+| Without the inode write, by syncing another file, which no standard makes durable | 231 | 426 / 513 / 583 | 525 / 1,194 / 3,356 |
+| Started together at a barrier in shared memory | 176 | 323 / 448 / 555 | 480 / 1,311 / 2,739 |
+
+Only the barrier gains, and operators on separate hosts have none. These were tried in the cluster:
+
+| Change | Order p50 | p99 | Verdict |
+| --- | --- | --- | --- |
+| The leader appends only once all disks have the last entry, as a barrier over the network | 887 to 966 | 4,125 to 4,853, under steal | The two hops cost what the merged flushes save. Waiting for one or two disks was no better |
+| Writers at a nice value of -20, and an idle-priority thread against halts | 845 to 838 | Typical 1,378 to 1,629 | A sync takes 229 µs instead of 287, but the third disk's tail grows |
+| A writer sleeps until its consensus thread wakes it | 845 to 938 | Typical 1,378 to 1,645 | Worse |
+| Engines block; order ports too | 835 to 883; 956 | Typical 1,541 to 1,513; 1,629 | A sync fell only from 280 to 276 and 266 µs |
+| No empty request for the commit index while entries are unacknowledged | 878 to 871 | Typical 1,526 to 1,569 | Nothing |
+| Snapshot writes of 32 KiB instead of 128 | 1,112 to 1,175 | 13,029 to 12,524, under heavy steal | Nothing |
+
+Releasing at a majority would save about 150 µs, and more if the third log could then sync less often. It was not built: one rolled-back disk could then lose an order
+when the gateways lose power and another operator is missing.
+
+**The stalls** had three kinds of trace. In the first, all three logs and the gateways' syncs waited 30 to 47 ms together, also between checkpoints. In the second, several stages
+were slow at once as a snapshot began, with no single long duty cycle. In the third, a gateway's sync took 51 ms as a snapshot ended, which closed its release window. The development machine's kernel does not throttle real-time threads.
+No run repeated the series of 189 ms.
