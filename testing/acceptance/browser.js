@@ -1,4 +1,4 @@
-// Opens the console in Chromium.
+// Opens pages in Chromium.
 import { join } from "node:path";
 import { chromium } from "playwright-core";
 import { runProgram, waitUntil } from "./deployment.js";

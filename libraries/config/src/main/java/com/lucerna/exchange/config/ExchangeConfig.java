@@ -75,6 +75,10 @@ public record ExchangeConfig(
             checkRange("shard_count", shardCount, 1, 16);
         }
 
+        public String formatWebUrl() {
+            return "https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + webPort;
+        }
+
         public InetSocketAddress resolveAddress() {
             return new InetSocketAddress(host, port);
         }

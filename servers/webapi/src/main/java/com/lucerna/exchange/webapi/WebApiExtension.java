@@ -7,6 +7,7 @@ import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.GatewayExtension;
@@ -113,7 +114,7 @@ public final class WebApiExtension implements GatewayExtension {
                 createTlsContext(deployment, gatewayIndex),
                 settings.createPolicy(
                         masterSecrets, ExchangeHistory.loadHistory(deployment).historyId(), clock),
-                new WebApi(publicData, accounts, info, registry, clock));
+                new WebApi(publicData, accounts, info, registry, () -> listGatewayUrls(deployment), clock));
         stopActions.push(server::close);
         if (!"false".equals(System.getProperty("lucerna.warmup"))) {
             WebWarmUp.sendCalls(
@@ -131,6 +132,15 @@ public final class WebApiExtension implements GatewayExtension {
                 MAINTENANCE_PERIOD_MS,
                 MAINTENANCE_PERIOD_MS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    /** Reads the manifest again, because gateways are added, moved and removed while this one runs. */
+    private static List<String> listGatewayUrls(Deployment deployment) {
+        Deployment current = Deployment.load(deployment.directory());
+        return current.loadManifest().listGatewayIds().stream()
+                .map(current.exchange()::getGateway)
+                .map(ExchangeConfig.GatewayConfig::formatWebUrl)
+                .toList();
     }
 
     private EventLoopGroup addLoops(EventLoopGroup loops) {

@@ -16,6 +16,7 @@ import com.lucerna.exchange.loadgen.run.WorkDirectory;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.loadgen.workload.WorkloadSource;
 import com.lucerna.exchange.protocol.ApiKey;
+import java.awt.Desktop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -95,7 +96,25 @@ public final class DemoCommand implements Subcommand, Runnable {
                     run.getController().getSetup().createGuestAccount(GUEST_DEPOSIT * MarketPlan.CASH_UNITS_PER_QUOTE);
             ConsoleServer console = directory.addResource(new ConsoleServer(testbed.cluster(), consolePort));
             output.println(describeAccess(testbed.cluster().getDeployment(), guestKey, console.getUri()));
+            openPage(getPageUri(testbed.cluster().getDeployment()), output);
             run.runLoad();
+        }
+    }
+
+    private static URI getPageUri(Deployment deployment) {
+        return URI.create(deployment.exchange().getGateway(0).formatWebUrl() + "/");
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // From JDK 25 on, it is null without a terminal.
+    private static void openPage(URI uri, PrintWriter output) {
+        if (System.console() != null
+                && Desktop.isDesktopSupported()
+                && Desktop.getDesktop().isSupported(Desktop.Action.BROWSE)) {
+            try {
+                Desktop.getDesktop().browse(uri);
+            } catch (IOException e) {
+                output.println("Cannot open a browser: " + e.getMessage());
+            }
         }
     }
 
@@ -104,6 +123,7 @@ public final class DemoCommand implements Subcommand, Runnable {
         return """
 
                 Web console:  %s
+                Trading page: %s (the browser asks about its certificate, which is from the authority below)
                 Your account holds %,d USDT. Trade from another terminal:
                   export LUCERNA_DIR=%s LUCERNA_KEY=%d
                   lucerna book BTCUSDT
@@ -116,6 +136,7 @@ public final class DemoCommand implements Subcommand, Runnable {
                 Ctrl-C stops the exchange and deletes its files.
                 """.formatted(
                         consoleUri,
+                        getPageUri(deployment),
                         GUEST_DEPOSIT,
                         deployment.directory(),
                         key.keyId(),

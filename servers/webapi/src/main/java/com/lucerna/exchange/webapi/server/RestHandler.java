@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -64,14 +65,14 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 && (isOversized || request.decoderResult().isSuccess());
         isClosing = !isKeepAlive;
         String method = request.method().name();
-        CompletableFuture<byte[]> reply = caller.startCall(() -> api.handleCall(parseCall(request), caller));
+        CompletableFuture<FullHttpResponse> reply = caller.startCall(() -> handleRequest(request));
         lastResponse = lastResponse
                 .thenCompose(_ -> reply)
                 .handleAsync(
-                        (body, failure) -> {
+                        (success, failure) -> {
                             pendingCalls.removeCall();
                             FullHttpResponse response = failure == null
-                                    ? createResponse(HttpResponseStatus.OK.code(), body)
+                                    ? success
                                     : createErrorResponse(ApiException.fromFailure(failure), method);
                             if (isOversized) {
                                 response.setStatus(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE);
@@ -79,6 +80,24 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                             return sendResponse(context, response, isKeepAlive);
                         },
                         context.executor());
+    }
+
+    private CompletableFuture<FullHttpResponse> handleRequest(FullHttpRequest request) {
+        ApiCall call = parseCall(request);
+        String path = call.route().substring(call.route().indexOf(' ') + 1);
+        if (request.method().equals(HttpMethod.GET) && TradingPage.hasFile(path)) {
+            return CompletableFuture.completedFuture(TradingPage.createResponse(path, caller));
+        }
+        if (request.method().equals(HttpMethod.OPTIONS)) {
+            caller.chargeAnonymousCall(1);
+            FullHttpResponse preflight = createResponse(HttpResponseStatus.OK.code(), new byte[0]);
+            preflight
+                    .headers()
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "*")
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "X-MBX-APIKEY");
+            return CompletableFuture.completedFuture(preflight);
+        }
+        return api.handleCall(call, caller).thenApply(body -> createResponse(HttpResponseStatus.OK.code(), body));
     }
 
     private static ApiCall parseCall(FullHttpRequest request) {
@@ -126,11 +145,13 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         return form.substring(0, startIndex) + (endIndex < 0 ? "" : form.substring(endIndex));
     }
 
+    /** A page of any origin may read a reply, because no call depends on a cookie or other credential that a browser adds. */
     private static FullHttpResponse createResponse(int status, byte[] body) {
         var response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return response;
     }

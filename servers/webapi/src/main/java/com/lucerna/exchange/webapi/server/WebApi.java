@@ -39,9 +39,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Routes calls: those with an API key to the accounts' sessions, and public ones to a thread of their own, so that
@@ -67,6 +69,7 @@ public final class WebApi {
             SessionExecutor<AccountSessions> accounts,
             ExchangeInfo info,
             Registry registry,
+            Supplier<List<String>> gatewayUrlLister,
             EpochClock clock) {
         String quoteAsset = info.quoteAsset();
         this.publicData = publicData;
@@ -75,6 +78,11 @@ public final class WebApi {
         addPublic("GET /fapi/v1/ping", 1, _ -> completedFuture(Json.createObject()));
         addPublic(
                 "GET /fapi/v1/time", 1, _ -> completedFuture(Json.createObject().put("serverTime", clock.time())));
+        addPublic(
+                "GET /lucerna/v1/gateways",
+                HISTORY_WEIGHT,
+                _ -> completedFuture(
+                        Json.createArray(gatewayUrlLister.get().stream().map(StringNode::valueOf))));
         addPublic("GET /fapi/v1/exchangeInfo", ALL_MARKETS_WEIGHT, _ -> markets.getExchangeInfo());
         addMarketRoute("GET /fapi/v1/depth", markets::getDepth);
         addMarketRoute("GET /fapi/v1/ticker/24hr", markets::getTickers);

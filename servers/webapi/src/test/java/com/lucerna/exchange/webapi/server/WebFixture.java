@@ -127,7 +127,13 @@ final class WebFixture implements AutoCloseable {
                                             identity.privateKey().getBytes(US_ASCII)))
                             .build(),
                     settings.createPolicy(new AcceptedSecrets(List.of(MASTER_SECRET)), /* historyId= */ 0, clock),
-                    new WebApi(publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), ABSENT_REGISTRY, clock));
+                    new WebApi(
+                            publicData,
+                            accounts,
+                            new ExchangeInfo("USDT", 50, 1_000),
+                            ABSENT_REGISTRY,
+                            List::of,
+                            clock));
         } catch (IOException exception) {
             throw new IllegalStateException(exception);
         }

@@ -1,0 +1,20 @@
+# The trading page
+
+## Decisions
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| Chart | uPlot, 50 kB, as a WebJar, with a 12-line hook for candles | Lightweight Charts could not be resolved through Maven here, and the product must build without npm. ECharts has candles, but is 1 MB, which the gateway would encrypt on the thread that carries orders |
+| Key | Generated exportable, saved as a file, and then stored non-extractable | Non-extractable from the start. Clearing the browser's data would then lose the account's money, because an owner key cannot be replaced |
+| Unknown outcomes | Each request is in `localStorage` before it is sent, and a Web Lock names the page that repeats it | Keeping it in memory. A reload during an outage would invite a second order with a new id |
+| Refusals | Shown, and not repeated unless an earlier attempt is unknown | Repeating them. A market order could execute minutes later |
+| A gateway's death | The page moves to the gateways of the manifest, with CORS for any origin | Only a load balancer. The demo and small deployments have none. No call uses a cookie, so another origin gains nothing |
+| Account data | REST reads, prompted by the user stream and every 3 s | Applying events in the page, which would repeat the engine's margin rules |
+
+## Failures
+
+- In the demo, the first deposit was refused for 40 s, until the first checkpoint, with a message about account ids. The page now waits for it and says why.
+- The chart's legend made the page 541 px wide on a 360 px screen. The test asserts the width.
+
+From Chromium, on the demo at a load average of about 100, the medians of 21 calls were 24 ms for `klines`, 32 ms for `markPriceKlines`, and 11 to 16 ms for
+`fundingInfo`, `insuranceBalance` and `gateways`. That history had only two minutes of candles.

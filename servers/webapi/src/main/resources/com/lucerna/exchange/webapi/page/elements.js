@@ -1,0 +1,79 @@
+// Text from the exchange reaches the document only as text nodes.
+/** @param {string} id */
+export const getElement = (id) => /** @type {HTMLInputElement & HTMLFormElement} */ (document.getElementById(id));
+
+/** @param {string} tag @param {(string | Node)[]} children */
+export function createElement(tag, children, className = "") {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} label @param {() => unknown} action */
+export const createButton = (label, action) =>
+  Object.assign(document.createElement("button"), { textContent: label, onclick: action });
+
+/**
+ * A row's first item is its class. Rows that have not changed keep their nodes, so a click on a button survives an update.
+ * @param {string} id @param {string[]} headings @param {[string, ...(string | HTMLElement)[]][]} rows
+ */
+export function renderTable(id, headings, rows) {
+  const table = getElement(id);
+  const nodes = [
+    createElement(
+      "tr",
+      headings.map((heading) => createElement("th", [heading])),
+    ),
+    ...rows.map(([className, ...cells]) =>
+      createElement(
+        "tr",
+        cells.map((cell) => createElement("td", [cell])),
+        className,
+      ),
+    ),
+  ];
+  nodes.forEach((node, index) => {
+    const previous = table.children[index];
+    if (!previous) return table.append(node);
+    if (previous.className !== node.className) return previous.replaceWith(node);
+    [...node.children].forEach((cell, column) => {
+      if (!previous.children[column].isEqualNode(cell)) previous.children[column].replaceWith(cell);
+    });
+  });
+  [...table.children].slice(nodes.length).forEach((node) => node.remove());
+}
+
+/** Marks the elements that show the data of `source` as stale, or clears that if `problem` is empty. @param {string} source */
+export function markSource(source, problem = "") {
+  for (const element of document.querySelectorAll(`[data-source="${source}"]`)) {
+    element.classList.toggle("stale", problem !== "");
+    element.setAttribute("data-problem", `Not current: ${problem}`);
+  }
+}
+
+/**
+ * Runs `load` periodically and whenever the returned function is called, one run at a time, and marks `source` by its outcome.
+ * @param {string} source @param {number} periodMs @param {() => Promise<unknown>} load
+ */
+export function startRefresh(source, periodMs, load) {
+  const minPeriodMs = 250;
+  let isRunning = false;
+  let isRequested = false;
+  const refresh = async () => {
+    isRequested = true;
+    if (isRunning) return;
+    isRunning = true;
+    while (isRequested) {
+      isRequested = false;
+      await load().then(
+        () => markSource(source),
+        (error) => markSource(source, error.message),
+      );
+      await new Promise((resolve) => setTimeout(resolve, minPeriodMs));
+    }
+    isRunning = false;
+  };
+  setInterval(refresh, periodMs);
+  refresh();
+  return refresh;
+}

@@ -1,0 +1,92 @@
+// Starts the page: first what needs no key, and then the owner's parts.
+import { callApi, loadGateways, session } from "./api.js";
+import { getElement, markSource } from "./elements.js";
+import { startFunds } from "./funds.js";
+import { watchMarket } from "./market.js";
+import { generateKeyFile, loadOwner, removeOwner, storeOwner } from "./owner.js";
+import { handleForm, hasPendingRequest, resumeRequests, showFailure } from "./requests.js";
+import { startTrading } from "./trading.js";
+
+/** Repeats `load` until it succeeds. @template T @param {string} source @param {() => Promise<T>} load @returns {Promise<T>} */
+async function loadWithRetries(source, load) {
+  for (;;) {
+    try {
+      return await load();
+    } catch (error) {
+      markSource(source, /** @type {Error} */ (error).message);
+      await new Promise((resolve) => setTimeout(resolve, 2_000));
+    }
+  }
+}
+
+/** Returns the quote asset. */
+async function loadMarkets() {
+  await loadGateways();
+  const { symbols, assets } = await callApi("GET /fapi/v1/exchangeInfo");
+  if (symbols.length === 0) throw new Error("the exchange lists no market");
+  getElement("market").replaceChildren(...symbols.map((/** @type {any} */ { symbol }) => new Option(symbol)));
+  return assets[0].asset;
+}
+
+async function loadSettlement() {
+  const settlement = await callApi("GET /lucerna/v1/settlement");
+  if (settlement.latestEpoch < 0) throw new Error("deposits start with this new exchange's first checkpoint");
+  return settlement;
+}
+
+/** @returns {Promise<import("./owner.js").Owner | undefined>} */
+function askForOwner() {
+  getElement("welcome").hidden = false;
+  return new Promise((resolve) => {
+    handleForm("create-key", async () => {
+      const pemText = await generateKeyFile();
+      const href = URL.createObjectURL(new Blob([pemText]));
+      await storeOwner(pemText);
+      Object.assign(document.createElement("a"), { href, download: "lucerna-owner.pem" }).click();
+      Object.assign(getElement("key-file"), { href, hidden: false });
+      resolve(loadOwner());
+    });
+    handleForm("import-key", async ({ file }) => {
+      await storeOwner(await file.slice(0, 10_000).text());
+      resolve(loadOwner());
+    });
+  });
+}
+
+async function startPage() {
+  const quoteAsset = await loadWithRetries("market", loadMarkets);
+  getElement("market").onchange = getElement("interval").onchange = watchMarket;
+  watchMarket();
+
+  const owner = (session.owner = (await loadOwner()) ?? (await askForOwner()));
+  if (!owner) return;
+  getElement("welcome").hidden = true;
+  getElement("funds").hidden = false;
+  handleForm("forget-key", async () => {
+    if (hasPendingRequest()) throw new Error("Wait until each pending request has an outcome.");
+    if (confirm("Without your saved key file, the account and its money are lost. Remove the key?")) {
+      await removeOwner();
+      localStorage.clear();
+      location.reload();
+    }
+  });
+  // Trading goes on without the registry, so what the page needs of it is remembered.
+  const accountId = Number(localStorage.getItem("accountId"));
+  let isTrading = false;
+  const showAccount = () => {
+    if (isTrading) return;
+    isTrading = true;
+    localStorage.setItem("accountId", String(session.accountId));
+    document.querySelectorAll(".needs-account").forEach((element) => element.removeAttribute("hidden"));
+    startTrading();
+  };
+  if (accountId) {
+    session.accountId = accountId;
+    showAccount();
+  }
+  resumeRequests();
+  const settlement = await loadWithRetries("wallet", loadSettlement);
+  startFunds(owner.publicKey, { ...settlement, quoteAsset }, showAccount);
+}
+
+showFailure(startPage());
