@@ -63,6 +63,20 @@ moved every trader, and one of 750 ms or more disconnected some. The leader's st
 Inferring that from the leader's position was rejected: an idle cluster's position stands still too. The fault `stall_disks` blocks the servers' writes in a hook. A control group's
 throttle needs root, and can stall the file system's journal for every other process.
 
+With the fix, `disk-stall.toml` at 15% of its size had no disconnect and no `NO_MAJORITY`, and resumed within 0.1 s of each stall. At 200,000/s with 15 s of steal, before the new
+election rules, it had 3 disconnects and resumed within 1.65 s.
+
+## Runs with heavy steal
+One run each, with shortened phases. This build also had the new election rules and the engine's parallel windows, so no figure separates those from the steal.
+
+| Workload | Steal | Result |
+| --- | --- | --- |
+| `disk-stall.toml` | 119 s | 101 disconnects, 22,657 `NO_MAJORITY`, resumed after up to 9.9 s |
+| `storm.toml` with 16 million orders, and the leader killed 1 s into the storm | 215 s | 0.18% refused, all back after 18.4 s, unaffected p99 963 ms, orders cancelled after 6.8 s, 1,067 other disconnects |
+| `growth.toml` at 3,000,000/s | 82 s | 797,000/s accepted, 21% of cancels refused, `NO_MAJORITY` with all operators up. The leader took 537 ms to verify |
+| `margin-limit.toml` | 26 s | 982,000/s accepted, 1.6% refused, p99 737 ms |
+| `reference.toml` with 100,000 traders and 1 million orders | 1 s | p99 4.0 ms, the generator's lag 0.55 ms |
+
 ## Charging for work
 Rate limits counted requests, but one order can examine 512 others and one read can return 1,000. Match steps and reply
 bytes are now charged when the answer arrives. A burst would be admitted before its first answer, so each account also
@@ -143,10 +157,12 @@ then add a step of 0.2 ms to everyone's orders.
 
 ### Reads and handshakes
 Without CPU placement, 80% of the sessions were back after 5 s, but for 9 s more p99 stood at 111 ms and 23% of the phase was refused. That is the leader's queue of 8,192 reads at about 13 µs
-each, which its engine ran between the orders; this is inferred from the figures. A shard now has 16 reads at the leader and 256 at a follower. The others wait in the shard, and share a query for the position.
+each, which its engine ran between the orders; this is inferred from the figures. A shard now has 128 reads at the leader and 256 at a follower. The others wait in the shard, and share a query for the position.
+The first version allowed 16 at the leader. Reads on `margin-limit.toml` then had a p99 of 3.5 s in place of 0.3 s, probably because a busy follower answers one query for 64 entries. 128 was not measured.
 
 With placement, the handshake threads got 1.9 CPUs while 12 of them waited, beside 8 waiting compiler threads and 16 mostly idle polling threads. Logins ran at 2,500 a second. Every JVM's
 safepoints wait for threads on those CPUs, which is the likely cause of pauses up to 290 ms. So the option that was rejected above is now built, for a queue of more than 8 steps only.
+In the [one run since](#runs-with-heavy-steal), logins ran at 5,700 a second.
 
 ### The cost of a handshake
 CPU time of the handshake threads for one connection, in µs, over two windows of 8,000 on a loaded machine:

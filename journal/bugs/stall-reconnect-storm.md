@@ -11,6 +11,7 @@ That phase had no refusal and no unanswered request. Its slowest answer took 2.1
 its requests after 800 ms. Reads were resent at each reconnect without a bound, and a slow read ended a healthy connection, which added handshakes. Since
 [new-clients-03](new-clients-03-history-read-drops-connection.md) it does not, and a read ends within 7 s.
 
-**Cost.** None: nothing was changed for it.
+**At full size.** Runs with 40,300 sessions showed [three causes](../overload.md#reads-and-handshakes): reads in the leader's engine, handshakes without CPUs, and long duty cycles. With their fixes,
+one run with a leader's death and heavy steal refused 0.18%, but still [missed the other bounds](../overload.md#runs-with-heavy-steal).
 
 **Test.** None fails. `AsyncSessionTest.refusesAReadThatOutlivesSeveralConnections` shows the bound on reads.

@@ -45,7 +45,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Linearizable reads. The leader answers a few small ones at a time, because its engine runs them between the orders. For all others
+ * Linearizable reads. The leader answers a bounded number of small ones at a time, because its engine runs them between the orders. For all others
  * it only supplies its position, and a follower that has reached that position does the work, or for history an archive.
  */
 final class ReadService {
@@ -61,7 +61,9 @@ final class ReadService {
 
     private static final long READ_TIMEOUT_NS = SECONDS.toNanos(5);
     private static final int MAX_LEADER_PAGE_SIZE = 64;
-    private static final int MAX_LEADER_READ_COUNT = 16;
+    /** Under 2 ms of the leader's engine. Slow results alone must not reach it, because a busy follower answers few reads. */
+    private static final int MAX_LEADER_READ_COUNT = 128;
+
     private static final int MAX_FOLLOWER_QUERY_COUNT = 256;
     private static final long AWAITING_LEADER = -1;
 

@@ -61,7 +61,7 @@ class ReadTest {
     }
 
     @Test
-    void sendsOnlyAFewReadsOfAStormToTheLeaderAndOneQueryForTheOthers() {
+    void boundsTheReadsAndPositionQueriesOfAStormAtTheLeader() {
         fixture.requestsPerSecond = 1_000_000;
         TestClient client = fixture.logIn(1, 0);
         fixture.publishThrough(20);
@@ -73,15 +73,15 @@ class ReadTest {
 
         assertThat(fixture.leader.orderLink.flushedFrames)
                 .filteredOn(frame -> Messages.getTemplateId(frame, 0) == LinkQueryDecoder.TEMPLATE_ID)
-                .hasSize(16 + 16);
+                .hasSize(128 + 16);
         fixture.leader.answerQueries();
         fixture.advance(10);
         assertThat(client.takeReceived())
                 .as("the reads that arrived before a position query was sent")
-                .hasSize(16 + 16);
+                .hasSize(128 + 16);
         fixture.leader.answerQueries();
         fixture.advance(10);
-        assertThat(client.takeReceived()).hasSize(568).allMatch(reply -> reply.startsWith("read at 20"));
+        assertThat(client.takeReceived()).hasSize(456).allMatch(reply -> reply.startsWith("read at 20"));
     }
 
     @Test
