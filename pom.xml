@@ -11,6 +11,7 @@
     <module>libraries/protocol</module>
     <module>libraries/config</module>
     <module>libraries/volume</module>
+    <module>libraries/liveness</module>
     <module>libraries/transport</module>
     <module>libraries/affinity</module>
     <module>libraries/telemetry</module>

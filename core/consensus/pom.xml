@@ -6,6 +6,7 @@
   <description>Raft as a sans-IO core: election, replication and recovery</description>
   <properties><sbe.schemas>raft.xml</sbe.schemas></properties>
   <dependencies>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-liveness</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-test-support</artifactId></dependency>
   </dependencies>

@@ -56,20 +56,11 @@ final class Election {
 
     /** Restarts the election timeout; a leader calls it too, for the time after it steps down. */
     void onLeaderContact() {
-        deadlineNs = computeLeaderDeadlineNs();
+        deadlineNs = state.getNowNs() + state.detector.getSilenceTimeoutNs() + 2 * getStaggerNs();
         isFirstAttempt = true;
         candidateTerm = 0;
         votedTerm = 0;
         supportDeadlineNs = 0;
-    }
-
-    /** The last contact set the deadline from the longer timeout. */
-    void onTimeoutReduced() {
-        deadlineNs = Math.min(deadlineNs, computeLeaderDeadlineNs());
-    }
-
-    private long computeLeaderDeadlineNs() {
-        return state.getNowNs() + state.electionTimeout.getLeaderTimeoutNs(state.getNowNs()) + 2 * getStaggerNs();
     }
 
     void onLeaderLoss(String reason) {
@@ -79,7 +70,7 @@ final class Election {
 
     private long getStaggerNs() {
         int rank = Math.floorMod(state.config.nodeId() - state.getLeaderId() - 1, state.config.nodeCount());
-        return rank * state.getElectionTimeoutNs() / STAGGERS_PER_TIMEOUT;
+        return rank * state.detector.getBaseTimeoutNs() / STAGGERS_PER_TIMEOUT;
     }
 
     int poll() {
@@ -132,7 +123,7 @@ final class Election {
 
     private void recordVote() {
         if (votedTerm != 0 && votedTerm != state.getTerm()) {
-            state.electionTimeout.recordDelay(state.getNowNs());
+            state.detector.recordFailure(state.getNowNs());
         }
         votedTerm = state.getTerm();
         supportCandidate(state.getVotedFor(), state.getElectionTimeoutNs() / 2);
@@ -177,7 +168,7 @@ final class Election {
         boolean isGranted = isEligible && !isTieWon && isLogAcceptable(candidateLast);
         if (isGranted && isFirstAttempt) {
             isFirstAttempt = false;
-            supportCandidate(candidateId, 2 * state.heartbeatIntervalNs);
+            supportCandidate(candidateId, state.detector.getBaseTimeoutNs() / 5);
             state.setRole(RaftRole.FOLLOWER, RaftNode.NO_NODE);
             deadlineNs = Math.max(deadlineNs, state.getNowNs() + state.getElectionTimeoutNs() / 2);
         } else if (isEligible

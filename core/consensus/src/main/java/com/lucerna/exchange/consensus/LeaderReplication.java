@@ -191,8 +191,8 @@ final class LeaderReplication {
         }
     }
 
-    /** Returns the shortest time within which a majority has replied. */
-    long getMajoritySilenceNs() {
+    /** Returns the latest time since which a majority has replied. */
+    long getMajorityContactNs() {
         long majorityReplyNs = followers.length == 0 ? state.getNowNs() : 0;
         for (FollowerProgress follower : followers) {
             int nodeCount = 1;
@@ -203,7 +203,7 @@ final class LeaderReplication {
                 majorityReplyNs = Math.max(majorityReplyNs, follower.lastReplyNs);
             }
         }
-        return state.getNowNs() - majorityReplyNs;
+        return majorityReplyNs;
     }
 
     private void advanceCommitIndex() {

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends a leadership: by check-quorum (dissertation §6.2), by transfer (§3.10), or when the leader's disk stalls. */
 final class LeadershipMonitor {
-    private static final int MAX_ELECTION_TIMEOUTS_PER_CATCH_UP = 7;
     private static final String RESIGNATION_REASON = "was stopping or had no state";
 
     private final NodeState state;
@@ -41,21 +40,21 @@ final class LeadershipMonitor {
         return successor != null;
     }
 
-    void startTransfer(int successorId, String reason, boolean isSuccessorRequired) {
+    void startTransfer(int successorId, String reason, int maxCatchUpTimeouts) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
             transferStartNs = state.getNowNs();
             initialMatchIndex = successor == null ? 0 : successor.matchIndex;
             isSuccessorNotified = false;
             transferReason = reason;
-            maxCatchUpTimeoutCount = (isSuccessorRequired ? 2 : 1) * MAX_ELECTION_TIMEOUTS_PER_CATCH_UP;
+            maxCatchUpTimeoutCount = maxCatchUpTimeouts;
         }
     }
 
     /** Transfers leadership if possible, and steps down otherwise. */
     void resign() {
         mustStepDown = true;
-        startTransfer(RaftNode.NO_NODE, RESIGNATION_REASON, /* isSuccessorRequired= */ false);
+        startTransfer(RaftNode.NO_NODE, RESIGNATION_REASON, RaftNode.DEFAULT_CATCH_UP_TIMEOUTS);
     }
 
     private @Nullable FollowerProgress findBestVoter() {
@@ -100,11 +99,11 @@ final class LeadershipMonitor {
         if (follower.matchIndex == lastIndex) {
             return true;
         }
-        double timeoutCount = (double) (nowNs - transferStartNs)
-                / state.config.electionTimeout().toNanos();
+        double timeoutCount = (double) (nowNs - transferStartNs) / state.detector.getBaseTimeoutNs();
         double receivedShare =
                 (double) (follower.matchIndex - initialMatchIndex) / Math.max(1, lastIndex - initialMatchIndex);
-        return timeoutCount >= Math.max(1, receivedShare * maxCatchUpTimeoutCount) + (canWinElection(follower) ? 0 : 1);
+        double allowedCount = Math.max(Math.min(1, maxCatchUpTimeoutCount), receivedShare * maxCatchUpTimeoutCount);
+        return timeoutCount >= allowedCount + (canWinElection(follower) ? 0 : 1);
     }
 
     private boolean canWinElection(FollowerProgress candidate) {
@@ -117,17 +116,25 @@ final class LeadershipMonitor {
         return state.isMajority(voteMask);
     }
 
-    /** The followers can commit without the leader's disk, but only until its write buffer is full. */
+    /**
+     * The followers can commit without the leader's disk, but only until its write buffer is full. A stall that
+     * the successor shares is no reason for a transfer.
+     */
     private void checkLogHealth(long nowNs) {
         long durableIndex = state.log.getDurableIndex();
         boolean isSyncing = durableIndex != lastDurableIndex || durableIndex >= state.getCommitIndex();
         lastDurableIndex = durableIndex;
-        if ((isSyncing || state.hasBlockedLeader()) && !replication.isLogFull()) {
+        if (((isSyncing || state.hasBlockedLeader()) && !replication.isLogFull()) || !isSuccessorSyncing()) {
             logHealthyNs = nowNs;
         } else if (nowNs - logHealthyNs > SyncProgress.ELECTION_TIMEOUTS_PER_STALL * state.getElectionTimeoutNs()) {
             logHealthyNs = nowNs;
-            startTransfer(RaftNode.NO_NODE, "had a stalled or full disk", /* isSuccessorRequired= */ false);
+            startTransfer(RaftNode.NO_NODE, "had a stalled or full disk", RaftNode.DEFAULT_CATCH_UP_TIMEOUTS);
         }
+    }
+
+    private boolean isSuccessorSyncing() {
+        FollowerProgress best = findBestVoter();
+        return best != null && best.sync.getWaitNs(state) < 2 * state.getElectionTimeoutNs();
     }
 
     private void stepDown() {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.consensus;
 
+import com.lucerna.exchange.liveness.FailureDetector;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * one of Raft's invariants throws {@link IllegalStateException} before it reaches the log.
  */
 final class NodeState {
-    private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 10;
     private static final int ELECTION_TIMEOUTS_PER_FAILOVER = 4;
     private static final int ELECTION_TIMEOUTS_PER_ABSTENTION = 3;
 
@@ -17,7 +17,7 @@ final class NodeState {
     final RaftLog log;
     final RaftListener listener;
     final long incarnation;
-    final ElectionTimeout electionTimeout;
+    final FailureDetector detector;
     final long heartbeatIntervalNs;
 
     private final long maxTimeStepNs;
@@ -59,8 +59,8 @@ final class NodeState {
         this.listener = listener;
         this.clock = clock;
         this.incarnation = incarnation;
-        electionTimeout = new ElectionTimeout(config.electionTimeout().toNanos());
-        heartbeatIntervalNs = getElectionTimeoutNs() / HEARTBEATS_PER_ELECTION_TIMEOUT;
+        detector = new FailureDetector(config.electionTimeout().toNanos(), nowNs);
+        heartbeatIntervalNs = detector.getHeartbeatIntervalNs();
         maxTimeStepNs = getElectionTimeoutNs() / 4;
         lastClockNs = clock.nanoTime();
         commitIndex = log.getBaseIndex();
@@ -85,12 +85,7 @@ final class NodeState {
     }
 
     long getElectionTimeoutNs() {
-        return electionTimeout.getDurationNs();
-    }
-
-    /** Returns the time since the last contact with a leader, or 0 before the first. */
-    long getLeaderSilenceNs() {
-        return activeVoterMask == 0 ? 0 : nowNs - leaderContactNs;
+        return detector.getTimeoutNs();
     }
 
     RaftRole getRole() {
@@ -193,8 +188,13 @@ final class NodeState {
         if (leaderId != RaftNode.NO_NODE && leaderId != contactedLeaderId) {
             throw createViolation("two leaders in one term: leaderId=" + leaderId + " peerId=" + contactedLeaderId);
         }
-        if (leaderId == RaftNode.NO_NODE && activeVoterMask != 0) {
-            electionTimeout.recordLeaderChange(nowNs);
+        if (leaderId == RaftNode.NO_NODE) {
+            detector.restartSilence(nowNs);
+            if (activeVoterMask != 0) {
+                detector.recordFailure(nowNs);
+            }
+        } else if (!isLeader()) {
+            detector.recordContact(nowNs);
         }
         if (leaderId == RaftNode.NO_NODE || isMajority(voterMask)) {
             leaderUnblockedNs = nowNs;
@@ -226,14 +226,12 @@ final class NodeState {
 
     private void recordElectionStart() {
         if (transferReason != null) {
-            abstentionEndNs = nowNs
-                    + ELECTION_TIMEOUTS_PER_ABSTENTION
-                            * config.electionTimeout().toNanos();
+            abstentionEndNs = nowNs + ELECTION_TIMEOUTS_PER_ABSTENTION * detector.getBaseTimeoutNs();
             recordLeaderLoss(transferReason);
         } else if (hasLiveLeader()) {
             recordLeaderLoss("was succeeded while in contact with this operator");
         } else {
-            recordLeaderLoss("was silent for silenceMs=" + TimeUnit.NANOSECONDS.toMillis(getLeaderSilenceNs()));
+            recordLeaderLoss("was silent for silenceMs=" + TimeUnit.NANOSECONDS.toMillis(nowNs - leaderContactNs));
         }
     }
 
@@ -252,8 +250,7 @@ final class NodeState {
 
     /** The limit is below the election timeout, so that the first pre-vote after a leader's failure is granted. */
     boolean hasLiveLeader() {
-        return isLeader()
-                || (isLeaderConnected && nowNs - leaderContactNs < electionTimeout.getLeaderTimeoutNs(nowNs) * 7 / 10);
+        return isLeader() || (isLeaderConnected && nowNs - leaderContactNs < detector.getSilenceTimeoutNs() * 7 / 10);
     }
 
     /** Returns whether stalled disks leave this follower's leader no majority. One that hears none steps down sooner. */

@@ -1,26 +1,17 @@
 package com.lucerna.exchange.consensus;
 
 import java.time.Duration;
-import java.util.Set;
 
 /**
  * The settings of one node. All nodes of a cluster use the same timeouts.
  *
  * @param nodeId this node, in {@code [0, nodeCount)}
- * @param witnessIds every registered gateway shard
- * @param electionTimeout the silence after which the first follower starts a pre-vote. The heartbeat interval and the
- *     other election timers derive from it. It must be at least 5 round trips, a sync included. It grows
- *     by itself while messages are often late
+ * @param electionTimeout the timeout on a network without delay, from which the failure detector derives all timers
  * @param recoveryTimeout how long recovery waits before it reports missing servers, or repeats a query that led to no leader
  * @param maxInFlightBytes the limit on entry bytes sent to one follower and not yet acknowledged
  */
 public record RaftConfig(
-        int nodeId,
-        int nodeCount,
-        Set<Integer> witnessIds,
-        Duration electionTimeout,
-        Duration recoveryTimeout,
-        int maxInFlightBytes) {
+        int nodeId, int nodeCount, Duration electionTimeout, Duration recoveryTimeout, int maxInFlightBytes) {
     public static final int MAX_NODE_COUNT = 7;
     public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(100);
     public static final Duration DEFAULT_RECOVERY_TIMEOUT = Duration.ofSeconds(2);
@@ -37,12 +28,11 @@ public record RaftConfig(
             throw new IllegalArgumentException("electionTimeout=" + electionTimeout + ", recoveryTimeout="
                     + recoveryTimeout + " and maxInFlightBytes=" + maxInFlightBytes + " must be positive");
         }
-        witnessIds = Set.copyOf(witnessIds);
     }
 
     /** Uses the default recovery timeout and in-flight limit. */
-    public RaftConfig(int nodeId, int nodeCount, Set<Integer> witnessIds, Duration electionTimeout) {
-        this(nodeId, nodeCount, witnessIds, electionTimeout, DEFAULT_RECOVERY_TIMEOUT, DEFAULT_MAX_IN_FLIGHT_BYTES);
+    public RaftConfig(int nodeId, int nodeCount, Duration electionTimeout) {
+        this(nodeId, nodeCount, electionTimeout, DEFAULT_RECOVERY_TIMEOUT, DEFAULT_MAX_IN_FLIGHT_BYTES);
     }
 
     public int getMajority() {

@@ -211,17 +211,12 @@ public final class RaftCore implements RaftNode {
     public int poll() {
         state.updateTime();
         long previousCommitIndex = state.getCommitIndex();
-        long previousTimeoutNs = state.getElectionTimeoutNs();
-        state.electionTimeout.sampleSilence(
-                state.getNowNs(), state.isLeader() ? leader.getMajoritySilenceNs() : state.getLeaderSilenceNs());
-        if (state.getElectionTimeoutNs() < previousTimeoutNs) {
-            election.onTimeoutReduced();
-        }
         int workCount = outbox.poll() + recovery.poll();
         if (!state.isLeader()) {
             workCount += follower.poll() + election.poll();
         }
         if (state.isLeader()) {
+            state.detector.recordContact(leader.getMajorityContactNs());
             election.onLeaderContact();
             workCount += leader.poll();
             monitor.poll();
@@ -286,6 +281,11 @@ public final class RaftCore implements RaftNode {
     @Override
     public long getElectionTimeoutNs() {
         return state.getElectionTimeoutNs();
+    }
+
+    @Override
+    public void setRoundTripNs(long roundTripNs) {
+        state.detector.setRoundTripNs(roundTripNs);
     }
 
     @Override
@@ -360,9 +360,9 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
-    public void transferLeadership(int peerId, String reason, boolean isSuccessorRequired) {
+    public void transferLeadership(int peerId, String reason, int maxCatchUpTimeouts) {
         if (state.isLeader()) {
-            monitor.startTransfer(peerId, reason, isSuccessorRequired);
+            monitor.startTransfer(peerId, reason, maxCatchUpTimeouts);
         }
     }
 

@@ -13,6 +13,7 @@ import org.agrona.DirectBuffer;
  */
 public interface RaftNode {
     int NO_NODE = -1;
+    int DEFAULT_CATCH_UP_TIMEOUTS = 7;
 
     /**
      * The distance of a recovery query's term from the highest one that its first round found. Every earlier query's term is known
@@ -80,8 +81,11 @@ public interface RaftNode {
     /** Returns whether this node leads, or has heard the leader within the election timeout. */
     boolean hasLiveLeader();
 
-    /** Returns the present election timeout, which exceeds the configured one while messages are often late. */
+    /** Returns the present election timeout, which exceeds the configured one on long round trips and after late messages. */
     long getElectionTimeoutNs();
+
+    /** Takes the longest round trip to a peer, without queueing delays. */
+    void setRoundTripNs(long roundTripNs);
 
     /** Returns the index of the leader's TERM_START entry, or {@code Long.MAX_VALUE} if this node has appended none. */
     long getTermStartIndex();
@@ -148,12 +152,13 @@ public interface RaftNode {
      * voter. It campaigns once it has every entry, or gets them too slowly. Proposals resume a timeout later.
      *
      * @param reason continues the sentence "leader id=N", for {@link #getLeaderChangeReason()}
-     * @param isSuccessorRequired gives it twice as long for its entries, because another winner would hand over again
+     * @param maxCatchUpTimeouts the election timeouts within which the successor must be on course to get every entry. With 0 it
+     *     campaigns as soon as it can win
      */
-    void transferLeadership(int peerId, String reason, boolean isSuccessorRequired);
+    void transferLeadership(int peerId, String reason, int maxCatchUpTimeouts);
 
     default void transferLeadership(int peerId, String reason) {
-        transferLeadership(peerId, reason, /* isSuccessorRequired= */ false);
+        transferLeadership(peerId, reason, DEFAULT_CATCH_UP_TIMEOUTS);
     }
 
     /** While false, the node gives up leadership and starts no election. It still replicates and votes. */

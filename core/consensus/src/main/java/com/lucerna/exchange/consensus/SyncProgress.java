@@ -17,6 +17,11 @@ final class SyncProgress {
             lastDurableIndex = durableIndex;
             restartTimer(leader);
         }
-        return leader.getNowNs() - progressNs > ELECTION_TIMEOUTS_PER_STALL * leader.getElectionTimeoutNs();
+        return getWaitNs(leader) > ELECTION_TIMEOUTS_PER_STALL * leader.getElectionTimeoutNs();
+    }
+
+    /** Returns for how long the node has had entries to sync without syncing any. */
+    long getWaitNs(NodeState leader) {
+        return leader.getNowNs() - progressNs;
     }
 }

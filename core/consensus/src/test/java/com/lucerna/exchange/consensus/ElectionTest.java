@@ -186,6 +186,31 @@ class ElectionTest {
         cluster.commitEntries(1);
     }
 
+    @ParameterizedTest(name = "stallMs={0} isWriteBufferFull={1}")
+    @CsvSource({"200, false", "700, true", "2000, false", "2000, true"})
+    void stallOfAllDisksKeepsTheLeader(int stallMs, boolean isWriteBufferFull) {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        long term = cluster.getRaft(leaderId).getTerm();
+        // The leader's disk stalls first and resumes last.
+        cluster.nodes[leaderId].syncIntervalMs = Integer.MAX_VALUE;
+        cluster.commitEntries(1);
+        Arrays.stream(cluster.nodes).forEach(node -> node.syncIntervalMs = Integer.MAX_VALUE);
+        cluster.propose(leaderId);
+        cluster.nodes[leaderId].log.isFull = isWriteBufferFull;
+        cluster.propose(leaderId);
+        cluster.run(stallMs);
+        cluster.nodes[cluster.getPeer(leaderId, 1)].syncIntervalMs = 1;
+        cluster.run(50);
+        Arrays.stream(cluster.nodes).forEach(node -> node.syncIntervalMs = 1);
+        cluster.nodes[leaderId].log.isFull = false;
+
+        cluster.commitEntries(1);
+        cluster.run(600);
+
+        assertThat(cluster.getRaft(leaderId).getTerm()).isEqualTo(term);
+    }
+
     @ParameterizedTest(name = "isLinkClosed={0}")
     @ValueSource(booleans = {true, false})
     void electsOneLeaderAmongFiveWithUnequalLogsAndDelays(boolean isLinkClosed) {

@@ -3,15 +3,14 @@ package com.lucerna.exchange.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class NodeStateTest {
     private final MemoryLog log = new MemoryLog(DiskCondition.INTACT);
-    private final NodeState state = new NodeState(
-            new RaftConfig(0, 3, Set.of(), RaftConfig.DEFAULT_ELECTION_TIMEOUT), log, (_, _) -> {}, () -> 0, 1);
+    private final NodeState state =
+            new NodeState(new RaftConfig(0, 3, RaftConfig.DEFAULT_ELECTION_TIMEOUT), log, (_, _) -> {}, () -> 0, 1);
 
     /** Leaves a follower that voted for node 1 in term 5, with three entries of which two are committed. */
     @BeforeEach

@@ -140,7 +140,7 @@ final class TestCluster {
                 }
             }
         };
-        var config = new RaftConfig(nodeId, nodes.length, Set.of(0), RaftConfig.DEFAULT_ELECTION_TIMEOUT);
+        var config = new RaftConfig(nodeId, nodes.length, RaftConfig.DEFAULT_ELECTION_TIMEOUT);
         node.raft = new RaftCore(
                 config,
                 node.log,

@@ -52,7 +52,11 @@ public record LogSettings(
 
     /** Returns these settings without preallocation, which a running operator does by itself. */
     public LogSettings removePreallocation() {
-        return new LogSettings(segmentBytes, maxBytes, 0, cacheBytes, maxPayloadBytes);
+        return withPreallocatedBytes(0);
+    }
+
+    public LogSettings withPreallocatedBytes(long byteCount) {
+        return new LogSettings(segmentBytes, maxBytes, byteCount, cacheBytes, maxPayloadBytes);
     }
 
     /** Returns the span of one point of the sparse index, which is the unit in which old entries are read. */

@@ -14,7 +14,7 @@ import java.util.List;
  *
  * @param sourceGeneration the cluster that this one takes over from, or 0 if it starts from genesis
  * @param rulesVersion the trading rules that this cluster applies once it is active
- * @param electionTimeoutMs the shortest silence of a leader that starts an election
+ * @param electionTimeoutMs the election timeout on a network without delay
  * @param adoptsState whether it takes over the source cluster's last checkpoint without replaying its log; the file omits false, because earlier releases refuse the key
  */
 public record ClusterConfig(

@@ -11,8 +11,10 @@ public final class Hosts {
 
     /** Returns whether every one of {@code operatorHosts} is the registry's machine. */
     public static boolean isSingleMachine(String registryHost, List<String> operatorHosts) {
-        return operatorHosts.stream()
-                .allMatch(host ->
-                        host.equals(registryHost) || LOOPBACK.matcher(host).matches());
+        return operatorHosts.stream().allMatch(host -> host.equals(registryHost) || isLoopback(host));
+    }
+
+    public static boolean isLoopback(String host) {
+        return LOOPBACK.matcher(host).matches();
     }
 }

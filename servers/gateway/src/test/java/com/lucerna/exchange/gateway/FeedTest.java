@@ -109,6 +109,16 @@ class FeedTest {
     }
 
     @Test
+    void takesFeedsFromTheNearestFollower() {
+        fixture.operators.get(1).roundTripNs = 30_000_000;
+        fixture.operators.get(2).roundTripNs = 10_000_000;
+
+        fixture.advance(5_500);
+
+        assertThat(fixture.getFeedOperator()).isSameAs(fixture.operators.get(2));
+    }
+
+    @Test
     void movesToLinksOpenedAheadOfAHandoff() {
         TestClient client = subscribe(0);
         publishThrough(1);

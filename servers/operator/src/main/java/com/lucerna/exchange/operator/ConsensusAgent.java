@@ -107,7 +107,11 @@ final class ConsensusAgent implements Agent {
         parts.electability.checkGateways(nowNs);
         parts.stateMonitor.sampleState(nowNs);
         parts.replica.getSnapshotAligner().releaseSnapshotIfDue(nowNs);
-        parts.health.sampleHealth(!parts.logSpace.isClosedToNewOrders(), nowNs);
+        parts.health.sampleHealth(
+                !parts.logSpace.isClosedToNewOrders(),
+                parts.standbyHealth.hasLeaderDefect(nowNs),
+                parts.replica.getSubmittedState().getPhase().isPending(),
+                nowNs);
         parts.peerProtocol.sendStatusIfDue(nowNs);
         parts.commitSender.sendCommitIfDue(nowNs);
         if (parts.importer != null) {

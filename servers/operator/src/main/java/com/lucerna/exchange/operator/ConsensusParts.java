@@ -18,7 +18,6 @@ import com.lucerna.exchange.operator.handoff.StandbyLinks;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.leadership.NodeHealthMonitor;
 import com.lucerna.exchange.operator.leadership.PeerMajority;
-import com.lucerna.exchange.operator.leadership.RegistryReachability;
 import com.lucerna.exchange.operator.link.PeerLinks;
 import com.lucerna.exchange.operator.replica.BackfillServer;
 import com.lucerna.exchange.operator.replica.CatchUpPlanner;
@@ -42,7 +41,6 @@ import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.transport.Network;
 import java.io.Writer;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
@@ -85,7 +83,6 @@ final class ConsensusParts {
     final Electability electability;
     final GatewayReachability gateways;
     final NodeHealthMonitor health;
-    final RegistryReachability registryReachability;
     final PeerMajority peerMajority;
     final LogPruner pruner;
     final StatusPublisher status;
@@ -121,7 +118,6 @@ final class ConsensusParts {
         var raftConfig = new RaftConfig(
                 spec.operatorId(),
                 spec.getOperatorCount(),
-                Set.copyOf(spec.listShardIds()),
                 Duration.ofMillis(spec.cluster().electionTimeoutMs()));
         raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, runtime.epochClock(), runtime.random());
         verifier = new OutputVerifier(spec, raft, replica, peers);
@@ -147,9 +143,8 @@ final class ConsensusParts {
         witnesses = new CommitWitnesses(spec, raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots, standbys.getArchivePin()::isUnarchived);
         peerMajority = new PeerMajority(spec.getOperatorCount());
-        registryReachability = new RegistryReachability(spec.getOperatorCount(), registry::getPollCount);
         health = new NodeHealthMonitor(
-                spec, raft, gateways, registryReachability, appender::getDoneBytes, clock.nanoTime());
+                spec, raft, gateways, registry::getPollCount, appender::getDoneBytes, clock.nanoTime());
         orderPort = new OrderPort(
                 spec,
                 raft,
@@ -194,5 +189,6 @@ final class ConsensusParts {
         pruner = new LogPruner(spec, this, operatorLog.damagedIndexSupplier(), isLogSpaceLow);
         status = new StatusPublisher(spec, this);
         orderPort.setMajorityCheck(status::hasMajority);
+        orderPort.setLeadershipRequestHandler(health::requestLeadership);
     }
 }

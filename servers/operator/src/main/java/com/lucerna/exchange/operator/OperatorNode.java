@@ -174,6 +174,16 @@ public final class OperatorNode {
         return consensus.orderPort.getWitnessSet().getRemovableGateways().contains(gatewayIndex);
     }
 
+    /** Acts as the administrator's {@code LeadershipRequest} does. Only the consensus agent's thread may call it. */
+    public void requestLeadership() {
+        consensus.health.requestLeadership();
+    }
+
+    /** Sets whether this operator's site is the one that should have the leader. Any thread may call it. */
+    public void setSitePreferred(boolean isPreferred) {
+        consensus.health.setSitePreferred(isPreferred);
+    }
+
     public ArchivePin getArchivePin() {
         return consensus.standbys.getArchivePin();
     }

@@ -60,13 +60,15 @@ public record OperatorReport(
      * @param delayUs what its links and its wait for a CPU add to a request, if it leads
      * @param leaderChangeReason why the previous leadership ended, as far as this operator knows
      * @param hasMajorityOfPeers whether the others could serve orders without it; absent in a report of an earlier release
+     * @param isLeadershipRequested whether {@code cluster transfer-leader} chose it
      */
     public record Service(
             boolean isConnected,
             int reachedShardCount,
             long delayUs,
             String leaderChangeReason,
-            @Nullable Boolean hasMajorityOfPeers) {}
+            @Nullable Boolean hasMajorityOfPeers,
+            boolean isLeadershipRequested) {}
 
     /**
      * Raft's state, in log indexes.

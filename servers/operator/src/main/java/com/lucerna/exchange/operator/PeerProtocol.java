@@ -2,9 +2,9 @@ package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.liveness.LinkProbe;
 import com.lucerna.exchange.operator.handoff.WatermarkFields;
 import com.lucerna.exchange.operator.leadership.NodeHealth;
-import com.lucerna.exchange.operator.link.LinkProbe;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.SnapshotAligner;
 import com.lucerna.exchange.operator.sequencer.LogClock;
@@ -93,10 +93,11 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .lastLogIndex(parts.log.getLastIndex())
                 .baseLogIndex(parts.log.getBaseIndex())
                 .unusableMask(getUnusableMask())
-                .isRegistryReached(FrameWriter.toFlag(parts.registryReachability.isReached()))
+                .isRegistryReached(FrameWriter.toFlag(health.isRegistryReached()))
                 .reachedShardCount(health.reachedShardCount())
                 .serviceDelayNs(health.serviceDelayNs())
-                .failedDelayNs(health.failedDelayNs());
+                .failedDelayNs(health.failedDelayNs())
+                .leaderPriority(health.priority());
         WatermarkFields.encodeWatermark(parts.standbys.getArchivePin().getWatermark(), peerStatusEncoder);
         parts.witnesses.encodeEntries(peerStatusEncoder);
         parts.peers.sendMessage(peerId, peerStatusEncoder);
@@ -164,9 +165,13 @@ final class PeerProtocol implements OperatorLink.Handler {
                 peerId,
                 new NodeHealth(
                         status.canLead() == Flag.YES,
+                        status.defectMask() != 0
+                                && !parts.replica.getControlEntries().isActivated(),
                         status.reachedShardCount(),
                         status.serviceDelayNs(),
-                        status.failedDelayNs()),
+                        status.failedDelayNs(),
+                        status.isRegistryReached() == Flag.YES,
+                        status.leaderPriority()),
                 parts.clock.nanoTime());
         parts.peerMajority.recordReport(
                 peerId,
@@ -174,7 +179,6 @@ final class PeerProtocol implements OperatorLink.Handler {
                 status.heldIndex(),
                 parts.clusterLogSpace.isPeerClosedToNewOrders(peerId) && !parts.logSpace.isClosedToNewOrders(),
                 parts.clock.nanoTime());
-        parts.registryReachability.recordPeerReachability(peerId, status.isRegistryReached() == Flag.YES);
         parts.standbyHealth.recordPeerMask(peerId, status.defectMask());
         if (status.probeId() != 0) {
             parts.peers.sendMessage(

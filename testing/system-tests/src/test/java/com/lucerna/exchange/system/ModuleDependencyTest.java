@@ -21,6 +21,7 @@ final class ModuleDependencyTest {
             "protocol",
             "config",
             "volume",
+            "liveness",
             "transport",
             "affinity",
             "telemetry",

@@ -34,7 +34,6 @@ public final class LocalServers implements AutoCloseable {
     /**
      * Creates the deployment in {@code directory}, and starts nothing.
      *
-     * @param electionTimeoutMs raised to ten round trips between operators
      * @param settings the text of its settings file; a table {@code log} is added if it has none
      */
     public LocalServers(
@@ -55,7 +54,7 @@ public final class LocalServers implements AutoCloseable {
                         topology.shardCount(),
                         GENESIS_EPOCH_MS)
                 .withBasePort(basePort)
-                .withElectionTimeoutMs(Math.max(electionTimeoutMs, (int) (10 * roundTripMs)));
+                .withElectionTimeoutMs(electionTimeoutMs);
         cluster = workload.cluster().hasSites()
                 ? createSites(directory, plan)
                 : DeploymentBuilder.createLocalCluster(directory, plan);

@@ -43,6 +43,11 @@ public record Topology(
         }
         int gatewayCount = Math.max(
                 MIN_GATEWAY_COUNT, workload.getPeakRate() >= MIN_HEAVY_FEED_RATE ? minProcessCount : processCount);
+        if (workload.cluster().hasSites()) {
+            // The gateways of two sites must hold every session.
+            int siteCount = Workload.Cluster.SITE_COUNT;
+            gatewayCount = siteCount * Math.ceilDiv(sessionCount, (siteCount - 1) * MAX_SESSIONS_PER_PROCESS);
+        }
         return new Topology(
                 gatewayCount,
                 // Two trading shards come with one feed shard.

@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.lucerna.exchange.liveness.FailureDetector;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -15,7 +16,11 @@ final class LeaderLiveness implements OperatorLink.Handler {
     /** Keeps the TLS handshakes of all shards out of a handoff's gap. */
     private static final long HANDOFF_DELAY_NS = MILLISECONDS.toNanos(100);
 
+    /** Operators send a status every 50 ms, which is punctual for a detector with this timeout. */
+    private static final long TIMEOUT_NS = MILLISECONDS.toNanos(400);
+
     private final NanoClock clock;
+    private final FailureDetector detector;
     private @Nullable OperatorLink controlLink;
     private long lastContactNs;
     private long earliestConnectNs;
@@ -24,6 +29,7 @@ final class LeaderLiveness implements OperatorLink.Handler {
         this.clock = clock;
         lastContactNs = clock.nanoTime();
         earliestConnectNs = lastContactNs;
+        detector = new FailureDetector(TIMEOUT_NS, lastContactNs);
     }
 
     /** Moves the control link to the operator of {@code orderLink}. */
@@ -45,15 +51,28 @@ final class LeaderLiveness implements OperatorLink.Handler {
     }
 
     void recordContact() {
-        lastContactNs = clock.nanoTime();
+        long nowNs = clock.nanoTime();
+        if (nowNs - lastContactNs < TIMEOUT_NS + getAllowanceNs()) {
+            detector.recordContact(nowNs);
+        } else {
+            // An outage must not delay the report of the next one.
+            detector.restartSilence(nowNs);
+        }
+        lastContactNs = nowNs;
     }
 
     void excludeOwnStall(long stallNs) {
         lastContactNs += stallNs;
+        detector.restartSilence(lastContactNs);
     }
 
     long getSilenceNs() {
         return clock.nanoTime() - lastContactNs;
+    }
+
+    /** Returns the silence that the leader's recent delays explain. */
+    long getAllowanceNs() {
+        return 2 * detector.getRaisedTimeoutNs();
     }
 
     @Override

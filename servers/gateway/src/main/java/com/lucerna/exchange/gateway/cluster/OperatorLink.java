@@ -103,6 +103,7 @@ public final class OperatorLink {
     private long verifiedPosition;
     private long timeMs;
     private long requestTimeMs;
+    private long roundTripNs;
     private int rulesVersion;
     private long disconnectRequestId;
     private int unusableMask;
@@ -285,6 +286,11 @@ public final class OperatorLink {
         return isElected;
     }
 
+    /** Returns the round trip without queueing delays, or 0 if it is unknown. */
+    long getRoundTripNs() {
+        return roundTripNs;
+    }
+
     long getRequestTimeMs() {
         return requestTimeMs;
     }
@@ -309,6 +315,7 @@ public final class OperatorLink {
         verifiedPosition = status.verifiedPosition();
         timeMs = status.timeMs();
         requestTimeMs = status.requestTimeMs();
+        roundTripNs = status.roundTripNs();
         rulesVersion = status.rulesVersion();
         disconnectRequestId = status.disconnectRequestId();
         isElected = status.isElected() == Flag.YES;

@@ -75,12 +75,13 @@ final class OperatorServer {
     /** Opens the log and the ports. */
     OperatorServer(Deployment deployment, int generation, int operatorId, UnaryOperator<Engine> engineDecorator) {
         ClusterConfig cluster = deployment.loadCluster(generation);
+        HostDefaults host = HostDefaults.fromCluster(cluster, operatorId);
         spec = new OperatorSpec(
                 deployment.exchange(),
                 cluster,
                 cluster.sourceGeneration() == 0 ? null : deployment.loadCluster(cluster.sourceGeneration()),
                 operatorId,
-                deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT),
+                host.loadOperatorSettings(deployment),
                 ExchangeHistory.loadHistory(deployment).historyId());
 
         String name = Deployment.getOperatorName(generation, operatorId);
@@ -92,7 +93,8 @@ final class OperatorServer {
         WarmUp.startCompilerWarmUp(preload.isPresent() && OperatorSettings.DEFAULT.selectEngineThreadCount() > 1);
         OperatorNode.SIGNATURE_VERIFIER.startThreads();
 
-        LogSettings logSettings = OperatorLog.loadSettings(deployment);
+        LogSettings logSettings = host.loadLogSettings(
+                deployment, deployment.getDataDirectory(name).toFile().getTotalSpace());
         // Loading the cryptography takes about as long as validating the log.
         CompletableFuture<TlsCredentials> pendingCredentials = CompletableFuture.supplyAsync(
                 () -> {
@@ -150,7 +152,7 @@ final class OperatorServer {
                     engine.setKeyListener(keyPublisher);
                     return engineDecorator.apply(engine);
                 });
-        followManifest(credentials);
+        followManifest(credentials, spec);
         expectArchives(deployment, name, credentials);
         preload.ifPresent(node::setPreload);
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
@@ -166,12 +168,13 @@ final class OperatorServer {
                         && peer.generation() == spec.getGeneration());
     }
 
-    private void followManifest(TlsCredentials credentials) {
+    private void followManifest(TlsCredentials credentials, OperatorSpec spec) {
         metrics.registerGauge(
                 DeploymentManifest.VERSION_GAUGE, DeploymentManifest.VERSION_HELP, node::getManifestVersion);
         Runnable applyManifest = () -> {
             DeploymentManifest manifest = credentials.reloadManifest();
             node.offerGateways(GatewaySet.fromManifest(manifest));
+            node.setSitePreferred(manifest.isInPreferredSite(spec.getOwnConfig().host()));
             for (int gatewayIndex : manifest.listGatewayIds()) {
                 if (manifest.suspendedNodes().contains(Deployment.getGatewayName(gatewayIndex))) {
                     metrics.withLabel("gateway", gatewayIndex)

@@ -184,9 +184,6 @@ public final class LogImporter implements OperatorLink.Handler {
         if (adopter != null && !controlEntries.isActivated()) {
             adopter.loadSealedStateIfDue();
         }
-        if (!controlEntries.isActivated()) {
-            health.transferLeadershipIfUnhealthy(nowNs);
-        }
         for (int id = 0; id < sources.length; id++) {
             OperatorLink connection = sources[id].connection;
             if (isFinished) {

@@ -15,13 +15,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** The {@link ReadinessDefect}s of green's operators. A leader that has one hands over to an operator that has none. */
+/** The {@link ReadinessDefect}s of green's operators. */
 public final class StandbyHealth {
     /** Twice the interval at which an idle cluster appends an entry. */
     private static final long MAX_SOURCE_SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Exceeds the spread of the times at which the operators notice a defect that they share. */
-    private static final long LEADERSHIP_TRANSFER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** Blue measures the lag itself, and appends nothing after SEAL. */
     private static final int BLOCKING_MASK = ~ReadinessDefect.IMPORT_STALLED.bit;
@@ -38,7 +35,6 @@ public final class StandbyHealth {
     private final int[] peerMasks;
     private long sourcePosition;
     private long lastSourceProgressNs;
-    private long lastFitNs;
 
     public StandbyHealth(
             OperatorSpec spec,
@@ -61,7 +57,6 @@ public final class StandbyHealth {
         peerMasks = new int[spec.getOperatorCount()];
         Arrays.fill(peerMasks, ReadinessDefect.NO_STATE.bit);
         lastSourceProgressNs = nowNs;
-        lastFitNs = nowNs;
     }
 
     public void recordPeerMask(int peerId, int defectMask) {
@@ -148,31 +143,14 @@ public final class StandbyHealth {
                 .collect(Collectors.joining(" and "));
     }
 
-    /** Call it periodically on an operator whose cluster is not active yet. */
-    void transferLeadershipIfUnhealthy(long nowNs) {
-        int ownMask = getOwnMask(nowNs);
-        // After SEAL, a change of leader delays the outcome unless this operator cannot receive it.
-        int defectMask = isSealed() ? ownMask & ReadinessDefect.IMPORT_STALLED.bit : ownMask;
-        boolean canTransferLeadership = defectMask != 0 && raft.canPropose();
-        int successorId = canTransferLeadership ? findFitPeer() : RaftNode.NO_NODE;
-        if (successorId == RaftNode.NO_NODE) {
-            lastFitNs = nowNs;
-        } else if (nowNs - lastFitNs > LEADERSHIP_TRANSFER_DELAY_NS) {
-            lastFitNs = nowNs;
-            raft.transferLeadership(successorId, describeMask(ownMask));
-        }
+    /** Returns whether another operator should lead. After SEAL, that delays the outcome unless this one cannot receive it. */
+    public boolean hasLeaderDefect(long nowNs) {
+        return spec.sourceCluster() != null
+                && !replica.getControlEntries().isActivated()
+                && (getOwnMask(nowNs) & (isSealed() ? ReadinessDefect.IMPORT_STALLED.bit : ~0)) != 0;
     }
 
     private boolean isSealed() {
         return replica.getSubmittedState().getPhase() == HandoffPhase.SEALED;
-    }
-
-    private int findFitPeer() {
-        for (int peerId = 0; peerId < peerMasks.length; peerId++) {
-            if (peerMasks[peerId] == 0 && raft.isVoter(peerId)) {
-                return peerId;
-            }
-        }
-        return RaftNode.NO_NODE;
     }
 }

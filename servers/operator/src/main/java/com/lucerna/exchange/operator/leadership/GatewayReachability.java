@@ -1,6 +1,6 @@
 package com.lucerna.exchange.operator.leadership;
 
-import com.lucerna.exchange.operator.link.LinkProbe;
+import com.lucerna.exchange.liveness.LinkProbe;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.protocol.GenerationMasks;
 import java.util.ArrayList;
@@ -52,6 +52,10 @@ public final class GatewayReachability {
         /** Returns whether the shard shows that it receives. One that answers no probes at all counts as receiving. */
         public boolean isReceiving(long nowNs) {
             return !probe.hasReply() || probe.getSilenceNs(nowNs) < ServingStatus.INTERVAL_NS * 3 / 2;
+        }
+
+        public long getBaseRoundTripNs() {
+            return probe.getBaseRoundTripNs();
         }
 
         public void recordControlReply() {

@@ -1,7 +1,10 @@
 package com.lucerna.exchange.operator.leadership;
 
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.operator.link.LinkProbe;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.liveness.FailureDetector;
+import com.lucerna.exchange.liveness.LinkProbe;
+import com.lucerna.exchange.operator.leadership.LeaderPlacement.Criterion;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import java.util.Arrays;
@@ -22,40 +25,48 @@ public final class NodeHealthMonitor {
     /** How long a fault lasts before it is reported, so that a failover or a reconnect raises no alarm. */
     private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long MAX_REGISTRY_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long REQUEST_LIFETIME_NS = TimeUnit.SECONDS.toNanos(5);
+
     private final OperatorSpec spec;
     private final RaftNode raft;
     private final GatewayReachability gateways;
-    private final RegistryReachability registry;
+    private final LongSupplier registryPollCount;
 
     /** The total size of the verified entries that this operator appended. */
     private final LongSupplier verifiedBytes;
 
-    private final SuccessorChooser chooser;
-    private final FailureRecord failure = new FailureRecord();
     private final SurgeDetector surge = new SurgeDetector();
     private final NodeHealth[] peers;
     private final NodeHealth[] candidates;
     private final long[] reportTimesNs;
     private final LinkProbe[] probes;
     private final long[] peerDelaysNs;
+    private volatile boolean isSitePreferred;
+    private FailureRecord failure = new FailureRecord();
+    private long priority;
+    private long requestNs;
+    private double evidence;
     private long lastSampleNs;
     private long meanDelayNs;
+    private long lastPollCount;
+    private long registrySilenceNs;
     private long lastLeaderContactNs;
     private long lastFullReachNs;
+    private long lastRegistryParityNs;
 
     public NodeHealthMonitor(
             OperatorSpec spec,
             RaftNode raft,
             GatewayReachability gateways,
-            RegistryReachability registry,
+            LongSupplier registryPollCount,
             LongSupplier verifiedBytes,
             long nowNs) {
         this.verifiedBytes = verifiedBytes;
         this.spec = spec;
         this.raft = raft;
         this.gateways = gateways;
-        this.registry = registry;
-        chooser = new SuccessorChooser(spec.getElectionTimeoutNs());
+        this.registryPollCount = registryPollCount;
         peers = new NodeHealth[spec.getOperatorCount()];
         candidates = new NodeHealth[peers.length];
         reportTimesNs = new long[peers.length];
@@ -67,12 +78,29 @@ public final class NodeHealthMonitor {
         lastSampleNs = nowNs;
         lastLeaderContactNs = nowNs;
         lastFullReachNs = nowNs;
+        lastRegistryParityNs = nowNs;
+    }
+
+    /** Any thread may call it. */
+    public void setSitePreferred(boolean isPreferred) {
+        isSitePreferred = isPreferred;
+    }
+
+    /** Raises this operator's priority above all earlier ones. That lasts while it leads, or until the request expires. */
+    public void requestLeadership() {
+        LOG.info("The administrator asked this operator to lead");
+        priority = 1 + Arrays.stream(peers).mapToLong(NodeHealth::priority).reduce(NodeHealth.SITE_PRIORITY, Math::max);
+        requestNs = lastSampleNs;
+        failure = new FailureRecord();
+    }
+
+    public boolean isLeadershipRequested() {
+        return priority > NodeHealth.SITE_PRIORITY;
     }
 
     public void resetPeer(int peerId) {
         peers[peerId] = NodeHealth.UNKNOWN;
         probes[peerId] = new LinkProbe();
-        registry.recordPeerReachability(peerId, false);
     }
 
     public LinkProbe getProbe(int peerId) {
@@ -84,82 +112,115 @@ public final class NodeHealthMonitor {
         reportTimesNs[peerId] = nowNs;
     }
 
-    /** Returns what this operator tells its peers. */
+    /** Returns what this operator tells its peers, beside the mask of its standby defects. */
     public NodeHealth describeHealth(boolean canLead) {
-        return new NodeHealth(canLead, gateways.getStableCount(), meanDelayNs, failure.getDelayNs());
+        return new NodeHealth(
+                canLead,
+                /* hasStandbyDefect= */ false,
+                gateways.getStableCount(),
+                meanDelayNs,
+                failure.getDelayNs(),
+                lastPollCount > 0 && !isRegistrySilent(),
+                priority);
     }
 
-    public void sampleHealth(boolean hasLogSpace, long nowNs) {
+    /** While {@code isHandoffPending} no site is preferred, because a transfer could abort the handoff. */
+    public void sampleHealth(boolean hasLogSpace, boolean hasStandbyDefect, boolean isHandoffPending, long nowNs) {
         long elapsedNs = nowNs - lastSampleNs;
         lastSampleNs = nowNs;
         gateways.sampleConnections(nowNs);
         long delayNs =
                 Math.max(0, elapsedNs - SAMPLE_INTERVAL_NS) + gateways.getMedianDelayNs() + getMajorityDelayNs(nowNs);
         meanDelayNs += (long) ((delayNs - meanDelayNs) * Math.min(0.5, (double) elapsedNs / SMOOTHING_NS));
-        expireReports(nowNs);
         // A pause of this process is no evidence about its link.
-        registry.samplePolls(Math.min(elapsedNs, SMOOTHING_NS));
+        long pollCount = registryPollCount.getAsLong();
+        registrySilenceNs = pollCount == lastPollCount ? registrySilenceNs + Math.min(elapsedNs, SMOOTHING_NS) : 0;
+        lastPollCount = pollCount;
+        requestNs = raft.getRole() == RaftRole.LEADER ? nowNs : requestNs;
+        if (!isLeadershipRequested() || nowNs - requestNs > REQUEST_LIFETIME_NS) {
+            priority =
+                    isSitePreferred && !isHandoffPending && !failure.isBackingOff(nowNs) ? NodeHealth.SITE_PRIORITY : 0;
+        }
 
-        if (raft.hasLiveLeader()) {
-            lastLeaderContactNs = nowNs;
-        }
-        if (gateways.getReachedCount() >= getMaxPeerShardCount()) {
-            lastFullReachNs = nowNs;
-        }
-        int leaderId = raft.getLeaderId();
-        failure.observeLeader(
-                leaderId != RaftNode.NO_NODE && chooser.isMuchSlower(peers[leaderId].serviceDelayNs(), meanDelayNs),
-                nowNs);
-        if (raft.canPropose()) {
-            chooser.setLoadSurging(surge.addSample(verifiedBytes.getAsLong(), elapsedNs));
-            chooser.limitUnreachedEvidence(gateways.getLongestUnreachedNs(getMaxPeerShardCount()));
-            compareWithPeers(new NodeHealth(hasLogSpace, gateways.getReachedCount(), delayNs, 0), elapsedNs);
-        } else {
-            chooser.clearEvidence();
-        }
-    }
-
-    private void expireReports(long nowNs) {
+        long roundTripNs = 0;
+        boolean isRegistryReachedByPeer = false;
         for (int peerId = 0; peerId < peers.length; peerId++) {
             if (nowNs - reportTimesNs[peerId] > ServingStatus.INTERVAL_NS + spec.getElectionTimeoutNs()) {
                 peers[peerId] = NodeHealth.UNKNOWN;
-                registry.recordPeerReachability(peerId, false);
             }
+            // A peer's own report does not show that its disk is stalled.
+            candidates[peerId] = raft.isSyncingVoter(peerId) ? peers[peerId] : NodeHealth.UNKNOWN;
+            roundTripNs = Math.max(roundTripNs, probes[peerId].getBaseRoundTripNs());
+            isRegistryReachedByPeer |= peers[peerId].isRegistryReached();
+        }
+        raft.setRoundTripNs(roundTripNs);
+        lastLeaderContactNs = raft.hasLiveLeader() ? nowNs : lastLeaderContactNs;
+        lastFullReachNs = gateways.getReachedCount() >= getMaxPeerShardCount() ? nowNs : lastFullReachNs;
+        lastRegistryParityNs = isRegistrySilent() && isRegistryReachedByPeer ? lastRegistryParityNs : nowNs;
+
+        var placement = new LeaderPlacement(
+                FailureDetector.computeBaseTimeoutNs(spec.getElectionTimeoutNs(), roundTripNs),
+                roundTripNs,
+                raft.canPropose() && surge.addSample(verifiedBytes.getAsLong(), elapsedNs),
+                gateways.getStableCount());
+        int leaderId = raft.getLeaderId();
+        failure.observeLeader(
+                leaderId != RaftNode.NO_NODE && placement.isMuchSlower(peers[leaderId].serviceDelayNs(), meanDelayNs),
+                nowNs);
+        if (raft.canPropose()) {
+            var own = new NodeHealth(
+                    hasLogSpace,
+                    hasStandbyDefect,
+                    gateways.getReachedCount(),
+                    delayNs,
+                    0,
+                    !isRegistrySilent(),
+                    priority);
+            placeLeader(placement, own, elapsedNs);
+        } else {
+            evidence = 0;
         }
     }
 
-    private void compareWithPeers(NodeHealth own, long elapsedNs) {
-        // A peer's own report does not show that its disk is stalled.
-        Arrays.setAll(candidates, peerId -> raft.isSyncingVoter(peerId) ? peers[peerId] : NodeHealth.UNKNOWN);
-        SuccessorChooser.Choice choice = chooser.chooseSuccessor(own, candidates, elapsedNs);
-        if (choice != null) {
-            LOG.warn(
-                    "Transferring leadership to operator id={}, because this operator {}",
-                    choice.successorId(),
-                    choice.reason());
-            failure.recordFailure(own.serviceDelayNs(), lastSampleNs);
-            boolean hasPeerFailed = Arrays.stream(peers).anyMatch(peer -> peer.failedDelayNs() > 0);
-            raft.transferLeadership(choice.successorId(), choice.reason(), /* isSuccessorRequired= */ hasPeerFailed);
-        } else if (registry.isCutOff()) {
-            transferLeadershipForRegistry(own);
+    private void placeLeader(LeaderPlacement placement, NodeHealth own, long elapsedNs) {
+        LeaderPlacement.Choice choice = placement.chooseSuccessor(own, candidates);
+        evidence = placement.addEvidence(evidence, choice, elapsedNs);
+        // The brief silences of different shards must not add up.
+        if (choice == null
+                || evidence < 1
+                || (choice.criterion() == Criterion.REACH
+                        && gateways.getLongestUnreachedNs(getMaxPeerShardCount()) < choice.requiredNs())) {
+            return;
         }
+        NodeHealth successor = candidates[choice.successorId()];
+        String reason =
+                "%s: it reached shardCount=%d with serviceDelayMs=%d, and operator id=%d shardCount=%d with serviceDelayMs=%d"
+                        .formatted(
+                                choice.criterion().reason,
+                                own.reachedShardCount(),
+                                TimeUnit.NANOSECONDS.toMillis(own.serviceDelayNs()),
+                                choice.successorId(),
+                                successor.reachedShardCount(),
+                                TimeUnit.NANOSECONDS.toMillis(successor.getExpectedDelayNs()));
+        LOG.warn("Transferring leadership to operator id={}, because this operator {}", choice.successorId(), reason);
+        if (choice.criterion().isFailure) {
+            failure.recordFailure(
+                    choice.criterion() == Criterion.DELAY ? own.serviceDelayNs() : NodeHealth.NO_DELAY, lastSampleNs);
+        }
+        priority = 0;
+        raft.transferLeadership(choice.successorId(), reason, getCatchUpTimeouts(own, placement));
     }
 
-    /** The successor must serve orders as well, or it would hand leadership back. */
-    private void transferLeadershipForRegistry(NodeHealth own) {
-        for (int peerId = 0; peerId < candidates.length; peerId++) {
-            NodeHealth peer = candidates[peerId];
-            if (registry.isReachedByPeer(peerId)
-                    && peer.canLead()
-                    && peer.reachedShardCount() >= own.reachedShardCount()
-                    && !chooser.isMuchSlower(peer.getExpectedDelayNs(), meanDelayNs)) {
-                LOG.warn(
-                        "Transferring leadership to operator id={}, because this operator does not reach the registry",
-                        peerId);
-                raft.transferLeadership(peerId, "did not reach the registry");
-                return;
-            }
+    /** Another winner than the successor may be one that has failed. Without that risk, a long queue is not worth awaiting. */
+    private int getCatchUpTimeouts(NodeHealth own, LeaderPlacement placement) {
+        if (Arrays.stream(peers).anyMatch(peer -> peer.failedDelayNs() > 0)) {
+            return 2 * RaftNode.DEFAULT_CATCH_UP_TIMEOUTS;
         }
+        return own.serviceDelayNs() > 2 * placement.timeoutNs() ? 0 : RaftNode.DEFAULT_CATCH_UP_TIMEOUTS;
+    }
+
+    private boolean isRegistrySilent() {
+        return registrySilenceNs > MAX_REGISTRY_SILENCE_NS;
     }
 
     /** Returns the round trip within which a majority answers, or 0 while too few peers answer probes. */
@@ -209,7 +270,7 @@ public final class NodeHealthMonitor {
             alarms.add("This operator is cut off from gateways: it reaches shardCount=" + gateways.getReachedCount()
                     + ", and another operator reaches shardCount=" + getMaxPeerShardCount());
         }
-        if (registry.isCutOff()) {
+        if (lastSampleNs - lastRegistryParityNs > 2 * ALARM_DELAY_NS) {
             alarms.add("This operator is cut off from the registry, which another operator reaches,"
                     + " or its data disk stalls the write of a receipt; while it leads, deposits are not credited.");
         }

@@ -18,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectReportDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
+import com.lucerna.exchange.protocol.sbe.LeadershipRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.LogEndQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.LogEndReplyEncoder;
@@ -74,6 +75,7 @@ public final class OrderPort extends FrameListener {
     private final ShardHelloDecoder helloDecoder = new ShardHelloDecoder();
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private Consumer<Frame> handoffFrameHandler = _ -> {};
+    private Runnable leadershipRequestHandler = () -> {};
     private BooleanSupplier majorityCheck = () -> false;
     private Set<Integer> excludedGateways = Set.of();
     private volatile GatewaySet offeredGateways;
@@ -139,6 +141,10 @@ public final class OrderPort extends FrameListener {
             witnessSet.clearRemovableGateways();
             appliedGateways = offered;
         }
+    }
+
+    public void setLeadershipRequestHandler(Runnable handler) {
+        leadershipRequestHandler = handler;
     }
 
     public void startListening(OrderNetworks networks) {
@@ -214,6 +220,10 @@ public final class OrderPort extends FrameListener {
                 .disconnectRequestId(sequencer.getDisconnectRequestId())
                 .probeId(probeId)
                 .isLogStalled(FrameWriter.toFlag(isLogStalled))
+                .roundTripNs(
+                        link.getAttachment() instanceof Shard target && target.reach != null
+                                ? target.reach.getBaseRoundTripNs()
+                                : 0)
                 .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
         if (link.getAttachment() instanceof Shard shard && shard.isExcluded) {
             // A shard of any release asks an operator in this role for nothing, and refuses its clients with
@@ -334,6 +344,9 @@ public final class OrderPort extends FrameListener {
         } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
                 && frame.getTemplateId() == LossDeclarationDecoder.TEMPLATE_ID) {
             declareLost(frame.decode(new LossDeclarationDecoder()));
+        } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
+                && frame.getTemplateId() == LeadershipRequestDecoder.TEMPLATE_ID) {
+            leadershipRequestHandler.run();
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
             ShardHelloDecoder hello = frame.decode(helloDecoder);

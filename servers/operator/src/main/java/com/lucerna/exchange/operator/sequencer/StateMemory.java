@@ -15,11 +15,14 @@ public final class StateMemory {
     /** A {@code maxStateBytes} of 0 selects the limit of this machine or container. */
     StateMemory(LongSupplier usedBytesSupplier, long maxStateBytes) {
         this.usedBytesSupplier = usedBytesSupplier;
-        limitBytes = maxStateBytes != 0
-                ? maxStateBytes
-                : computeLimitBytes(
-                        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize(),
-                        Runtime.getRuntime().maxMemory());
+        limitBytes = maxStateBytes != 0 ? maxStateBytes : computeMachineLimitBytes(1);
+    }
+
+    /** Returns the limit of each of {@code operatorCount} operators on this machine or container. */
+    public static long computeMachineLimitBytes(int operatorCount) {
+        long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+        return computeLimitBytes(
+                machineBytes / operatorCount, Runtime.getRuntime().maxMemory());
     }
 
     /** Half of the memory beside the heap, because a snapshot can need a copy of every record. A heap counts as half of the machine at most. */

@@ -82,6 +82,26 @@ public record OperatorSettings(
                 : Processors.COUNT < 8 ? 1 : Math.min(8, Processors.COUNT / 2);
     }
 
+    public OperatorSettings withMaxStateBytes(long byteCount) {
+        return new OperatorSettings(
+                pipelineSlotCount,
+                hashHistoryCount,
+                feedHistoryBytes,
+                maxReplayRecordCount,
+                maxBatchBytes,
+                maxUnverifiedBytes,
+                maxLinkQueueBytes,
+                importWindowBytes,
+                catchUpReplayBytes,
+                shardTimeoutMs,
+                hashTieTimeoutMs,
+                outvoteRetryMs,
+                handoffTimeoutMs,
+                handoffMaxLagMs,
+                byteCount,
+                engineThreadCount);
+    }
+
     private static void checkPowerOfTwo(String name, int value, int minimum, int maximum) {
         checkRange(name, value, minimum, maximum);
         if (Integer.bitCount(value) != 1) {

@@ -36,6 +36,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -381,6 +382,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             // Deleting comes first so that it can free the space that a certificate needs.
             Set<Long> pinnedEpochs = new TreeSet<>(server.getPinnedEpochs());
             restorer.findLoadingEpoch().ifPresent(pinnedEpochs::add);
+            findStandbyEpoch().ifPresent(pinnedEpochs::add);
             store.deleteObsoleteFiles(pinnedEpochs);
             successor.saveIfChanged();
             certifier.updateVotes(signablePosition.getAcquire());
@@ -399,11 +401,24 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         volumeHealth.updateHealth(status);
     }
 
+    /** A new cluster loads only the registered snapshot, so it needs that one and its log while the registry lags. */
+    private OptionalLong findStandbyEpoch() {
+        return !server.hasStandbyClient() || callbacks.isLogSpaceLow().getAsBoolean()
+                ? OptionalLong.empty()
+                : store.getManifests().stream()
+                        .filter(manifest -> store.isCertified(manifest.getCheckpoint()))
+                        .mapToLong(SnapshotManifest::getEpoch)
+                        .filter(epoch -> epoch >= publisher.getRegisteredEpoch())
+                        .min();
+    }
+
     private void updatePrunableIndex() {
+        long maxEpoch = findStandbyEpoch().orElse(Long.MAX_VALUE);
         store.getManifests().stream()
                 .filter(manifest ->
                         store.isCertified(manifest.getCheckpoint()) && isHeldByMajority(manifest.getCheckpoint()))
                 .skip(callbacks.isLogSpaceLow().getAsBoolean() ? 0 : 1)
+                .filter(manifest -> manifest.getEpoch() <= maxEpoch)
                 .findFirst()
                 .ifPresent(manifest -> prunableIndex = Math.max(
                         prunableIndex, lineage.getLogIndex(manifest.header().address())));

@@ -288,6 +288,27 @@ class SnapshotRestoreTest {
     }
 
     @Test
+    void newClusterLoadsTheRegisteredSnapshotWhileTheRegistryLagsThreeEpochs() {
+        cluster.isLogSpaceLow = false;
+        cluster.completeEpoch(1);
+        Node standby = cluster.startGeneration(2).getFirst();
+        cluster.runFor(1000);
+        cluster.isRegistryUp = false;
+        List<Node> sources = nodes.subList(0, 3);
+        for (int epoch : List.of(2, 3, 4)) {
+            sources.forEach(source -> source.saveState(epoch, epoch));
+            cluster.runFor(1000);
+        }
+
+        assertRestores(standby, ANY_SNAPSHOT, 1, 1000);
+        assertThat(sources).allMatch(source -> source.getStatus().prunableIndex() == 100);
+
+        cluster.isLogSpaceLow = true;
+        cluster.runFor(1000);
+        assertThat(sources).allMatch(source -> source.getStatus().prunableIndex() == 400);
+    }
+
+    @Test
     void standbyKeepsTheSnapshotOfItsPrunedLogThroughTwoReloadsFromTheSource() {
         cluster.completeEpoch(1);
         List<Node> standbys = cluster.startGeneration(2);

@@ -24,7 +24,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -99,7 +98,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
             Path logDirectory,
             JournalStateMachine machine) {
         this.replicaId = replicaId;
-        var config = new RaftConfig(replicaId, replicas.size(), Set.of(), ELECTION_TIMEOUT);
+        var config = new RaftConfig(replicaId, replicas.size(), ELECTION_TIMEOUT);
         links = new ReplicaLinks(replicaId, replicas, loop.createNetwork(credentials), this);
         log = SegmentedLog.open(
                 new DirectVolume(logDirectory),

@@ -69,6 +69,7 @@ public final class OperatorServer extends Server {
     private long constantLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
+    private boolean isSitePreferred;
     private @Nullable SegmentedLog log;
     private @Nullable DivergentEngine engine;
 
@@ -140,6 +141,7 @@ public final class OperatorServer extends Server {
                                 () -> false)),
                 this::wrapEngine);
         node.offerGateways(gateways);
+        node.setSitePreferred(isSitePreferred);
         node.getAgents().forEach((role, agent) -> {
             switch (role) {
                 case SNAPSHOT -> process.addBlockingAgent(agent, () -> drawSyncNs(extraSnapshotSyncNs));
@@ -290,6 +292,19 @@ public final class OperatorServer extends Server {
     public void declareArchivesLost() {
         if (node != null) {
             node.getArchivePin().declareArchivesLost();
+        }
+    }
+
+    public void requestLeadership() {
+        if (node != null && isRunning()) {
+            node.requestLeadership();
+        }
+    }
+
+    public void preferSite() {
+        isSitePreferred = true;
+        if (node != null) {
+            node.setSitePreferred(true);
         }
     }
 

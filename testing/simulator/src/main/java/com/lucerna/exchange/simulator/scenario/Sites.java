@@ -17,10 +17,10 @@ record Sites(Simulation simulation) {
     /** Covers a failover and the exclusion of a silent gateway from the witnesses. */
     static final long EXCLUSION_DELAY_MS = 6_500;
 
-    private static final long MAX_ONE_WAY_DELAY_MS = 8;
+    private static final long MAX_ONE_WAY_DELAY_MS = 18;
 
     /** Every trader may be waiting for the lost site's gateway. */
-    private static final long GAP_LIMIT_MS = 3_500;
+    private static final long GAP_LIMIT_MS = 1_000;
 
     private static final List<Fault> SURVIVOR_FAULTS = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.CLUSTER_POWER_LOSS);
 
@@ -60,23 +60,43 @@ record Sites(Simulation simulation) {
                 listServers(site).stream().map(Server::cutPower).toList());
     }
 
+    void delayRoutesToNextSite(int site, long oneWayDelayMs) {
+        simulation
+                .environment
+                .scheduler()
+                .writeTrace("delayMs=" + oneWayDelayMs + " between site=" + site + " and the next");
+        for (Server first : listServers(site)) {
+            for (Server second : listServers((site + 1) % SITE_COUNT)) {
+                simulation.environment.fabric().delayRoutes(first.getHost(), second.getHost(), oneWayDelayMs);
+            }
+        }
+    }
+
+    void preferSite(int site) {
+        simulation.environment.scheduler().writeTrace("preferred site=" + site);
+        simulation.getActiveCluster().getOperators().stream()
+                .filter(listServers(site)::contains)
+                .forEach(OperatorServer::preferSite);
+    }
+
     /** Twice loses a site silently, and restarts survivors meanwhile. A disk then loses entries while the site returns. */
     void runSiteLosses() {
         Scheduler scheduler = simulation.environment.scheduler();
         SimulatedCluster cluster = simulation.getActiveCluster();
         FaultInjector injector = simulation.injector;
         for (int site = 0; site < SITE_COUNT; site++) {
-            long delayMs = scheduler.drawLogUniform(1, MAX_ONE_WAY_DELAY_MS);
-            scheduler.writeTrace("delayMs=" + delayMs + " between site=" + site + " and the next");
-            for (Server first : listServers(site)) {
-                for (Server second : listServers((site + 1) % SITE_COUNT)) {
-                    simulation.environment.fabric().delayRoutes(first.getHost(), second.getHost(), delayMs);
-                }
-            }
+            delayRoutesToNextSite(site, scheduler.drawLogUniform(1, MAX_ONE_WAY_DELAY_MS));
+        }
+        if (scheduler.getRandom().nextBoolean()) {
+            preferSite(scheduler.getRandom().nextInt(SITE_COUNT));
         }
         for (int lossCount = 0; lossCount < 2; lossCount++) {
             simulation.waitUntilHealthy();
             waitForAllWitnesses();
+            if (scheduler.getRandom().nextInt(4) == 0) {
+                injector.pickElement(cluster.getOperators()).requestLeadership();
+                simulation.runForMs(scheduler.drawLogUniform(1, 500));
+            }
             int site = scheduler.getRandom().nextInt(SITE_COUNT);
             scheduler.writeTrace("FAULT loss of site=" + site + " (leader: " + cluster.findLeader() + ")");
             simulation.environment.checks().gaps.restartMeasurement();

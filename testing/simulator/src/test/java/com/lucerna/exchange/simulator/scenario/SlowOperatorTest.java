@@ -7,7 +7,6 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.Refusal;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
@@ -23,7 +22,6 @@ class SlowOperatorTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb16", message = "the gap of a failover after pauses")
     void failoverWithinOneSecondOfPausesOfTheLeaderTakesAtMost300Ms() {
         assertFailoverGapAfterPauses(/* failureDelayMs= */ 300);
     }
@@ -55,7 +53,6 @@ class SlowOperatorTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb17", message = "refusals while two operators are healthy")
     void leaderWithACappedLinkCausesNoRefusal() {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.workload.setTrading(true);
@@ -73,7 +70,6 @@ class SlowOperatorTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb18", message = "refusals while all operators are up and connected")
     void starvedOperatorsAreNotReportedAsALostMajority() {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.workload.setTrading(true);

@@ -44,6 +44,17 @@ final class ServerChangeTest extends RunbookFixture {
             checkOldOperatorIsRefused(Deployment.load(oldHost), moved);
             assertThat(staying.stream().map(cluster::findProcess)).containsExactlyElementsOf(expectedProcesses);
 
+            for (Node leader : List.of(staying.get(1), staying.get(0))) {
+                manual.setVariable("NODE", leader.getName()).runBlock("Moving the leader", 0);
+                assertThat(cluster.getStatusClient()
+                                .readStatus(leader)
+                                .orElseThrow()
+                                .path("role")
+                                .asString())
+                        .isEqualTo("LEADER");
+                trader.waitForAcceptance();
+            }
+
             // This recovery needs the added gateway as a witness, the moved operator as a voter, and not the removed
             // gateway.
             staying.subList(0, 2).forEach(cluster::killNode);

@@ -33,6 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
             AddGatewayCommand.class,
             RemoveGatewayCommand.class,
             MoveNodeCommand.class,
+            TransferLeaderCommand.class,
             ClusterCommand.AddArchive.class,
             RemoveArchiveCommand.class,
             ClusterCommand.SetSites.class,

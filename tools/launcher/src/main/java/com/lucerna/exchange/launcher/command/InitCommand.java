@@ -81,7 +81,7 @@ public final class InitCommand implements Subcommand, Runnable {
     @Option(
             names = "--election-timeout-ms",
             paramLabel = "MS",
-            description = "Keep it above five round trips between operators.")
+            description = "The lowest election timeout. Operators raise it by themselves for long round trips.")
     private int electionTimeoutMs = DeploymentPlan.DEFAULT_ELECTION_TIMEOUT_MS;
 
     @Option(names = "--faucet", description = "Let anyone create test money at the registry.")

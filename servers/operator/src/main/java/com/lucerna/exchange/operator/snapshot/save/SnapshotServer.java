@@ -85,6 +85,14 @@ public final class SnapshotServer implements LinkListener {
         return pinDeadlinesNs.keySet();
     }
 
+    /** Returns whether an operator of a later generation is connected. */
+    public boolean hasStandbyClient() {
+        return clients.stream()
+                .map(client -> client.link().getPeer())
+                .anyMatch(peer -> peer.role() == PeerIdentity.Role.OPERATOR
+                        && peer.generation() > store.getLineage().cluster().generation());
+    }
+
     public int doWork() {
         if (clock.nanoTime() >= heartbeatDeadlineNs) {
             broadcastSummary();

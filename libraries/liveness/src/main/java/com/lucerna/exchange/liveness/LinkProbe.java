@@ -1,11 +1,15 @@
-package com.lucerna.exchange.operator.link;
+package com.lucerna.exchange.liveness;
 
 /** Times one link with probes that wait in the same queues as its data. A probe's id is the time at which it was sent. */
 public final class LinkProbe {
+    /** The base round trip rises by at most this share of the elapsed time, so a queue does not pass for distance. */
+    private static final int BASE_RISE_DIVISOR = 200;
+
     private long lastProbeId;
     private boolean isWaiting;
     private long waitStartNs;
     private long roundTripNs;
+    private long baseRoundTripNs;
     private long answeredProbeId;
     private boolean hasReply;
 
@@ -20,11 +24,19 @@ public final class LinkProbe {
     }
 
     public void recordReply(long probeId, long nowNs) {
+        roundTripNs = Math.max(0, nowNs - probeId);
+        baseRoundTripNs = hasReply
+                ? Math.clamp(baseRoundTripNs + (probeId - answeredProbeId) / BASE_RISE_DIVISOR, 0, roundTripNs)
+                : roundTripNs;
         hasReply = true;
         answeredProbeId = probeId;
         isWaiting = probeId != lastProbeId;
         waitStartNs = nowNs;
-        roundTripNs = Math.max(0, nowNs - probeId);
+    }
+
+    /** Returns the round trip without queueing delays, or 0 before the first reply. */
+    public long getBaseRoundTripNs() {
+        return baseRoundTripNs;
     }
 
     /** Returns false until the first reply. The first release sends none. */
