@@ -20,3 +20,5 @@ State: open.
 With the default epoch the registry would have to lag by minutes.
 
 **Test.** None that is deterministic.
+
+**Later.** Blue now keeps the registered snapshot and its log while a new cluster is connected and the log has space (`SnapshotRestoreTest.newClusterLoadsTheRegisteredSnapshotWhileTheRegistryLagsThreeEpochs`). The long audit was not run again.

@@ -1,11 +1,6 @@
 # kb16: A failover exceeds 300 ms while the election timeout is still raised
 
-State: open.
-
-**What remains.** A failover within 1 s of repeated delays still waits for the raised timeout, with a gap of 401 ms in
-`SlowOperatorTest.failoverWithinOneSecondOfPausesOfTheLeaderTakesAtMost300Ms`, an expected failure.
-
-The simulator found it with seed 1035972. Later changes shifted that seed, which now passes, but the bug remains.
+State: fixed.
 
 **Symptom.** A leader failed soon after a period of CPU throttling, and the gap was 315 ms. In the test it is 402 ms, 2 s after six short pauses.
 
@@ -22,3 +17,5 @@ Only a contact resets it now.
 A failure within 1 s of repeated delays still waits for the raised timeout: nothing tells it from one more of those delays.
 
 **Test.** `SlowOperatorTest.failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms`. `ElectionTimeoutTest` covers the cold start, and `StarvationTest` still bounds the elections.
+
+**Later.** The [failure detector](../failure-detector.md) replaced the doubling by 1.5 times the last silence, and `failoverWithinOneSecondOfPausesOfTheLeaderTakesAtMost300Ms` passes. A leader that has just survived a silence of over 190 ms is still replaced after more than 300 ms; that is the price of keeping it.

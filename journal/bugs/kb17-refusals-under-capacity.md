@@ -13,3 +13,5 @@ A trace of the test below shows the refusals from `max_queue_delay_ms`, 500 ms, 
 refusals into unknown outcomes, which are worse for a trader. An earlier handover was not tried: handovers without a fault are [a bug already](kb18-false-no-majority.md).
 
 **Test.** `SlowOperatorTest.leaderWithACappedLinkCausesNoRefusal`, an expected failure. It covers the capped leader only.
+
+**Later.** The test passes with an [earlier transfer](../failure-detector.md). One of 20 seeds still has refusals, four of them.

@@ -21,3 +21,5 @@ operators' raised timeout. That would keep clients at a half-connected gateway f
 **Cost.** After a real loss of the majority, the remaining operator reports an election for up to 50 ms and one election timeout.
 
 **Tests.** `SlowOperatorTest.slowElectionIsNotReportedAsALostMajority` and `operatorsWithoutLinksToEachOtherAreReportedAsALostMajority`. `starvedOperatorsAreNotReportedAsALostMajority` is the expected failure.
+
+**Later.** The test passes with a [failure detector in the gateway](../failure-detector.md). A first pause of 800 ms is still reported as `NO_MAJORITY`.
