@@ -27,3 +27,18 @@ Three first designs were wrong:
 One id above 2^26 would also have made the account table count as sparse, which ends its huge pages. The isolated range is claimed without that.
 
 A setting is never freed, because its index is an id. There can be 2^25, and none is created under memory pressure.
+
+## Cost
+
+The engine's reference mix ran with 100,000 resting orders, before and after both isolated margin and position stops. The two builds ran at the same time on a busy machine. Each figure is the median batch time in µs.
+
+| Pair | Before | After | Change |
+| --- | --- | --- | --- |
+| 1 | 136.8 | 141.7 | +3.6% |
+| 2 | 144.0 | 142.2 | −1.3% |
+| 3 | 144.4 | 146.3 | +1.3% |
+| 4 | 136.8 | 138.9 | +1.5% |
+| 5 | 141.6 | 142.6 | +0.7% |
+| 6 | 141.6 | 136.2 | −3.8% |
+
+The mean change is +0.3%. The spread is wider than 2%, so these runs cannot rule out a cost of that size. The output stays at 222 bytes a command.
