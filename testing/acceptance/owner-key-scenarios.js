@@ -11,7 +11,7 @@ const RETRIABLE_CODES = [-1003, -1007, -1008];
 const deployment = new Deployment(process.env.LUCERNA_DIR);
 const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
 const ownerKey = Buffer.from(await crypto.subtle.exportKey("raw", publicKey)).toString("hex");
-let exchangeId, accountId, apiKey;
+let exchangeId, accountId, subAccountId, apiKey;
 let gatewayIndex = 0;
 let lastNonce = 0;
 
@@ -102,11 +102,11 @@ test("CCXT trades with a key that was generated locally, until the owner revokes
 
 test("a transfer needs the owner's signature", async () => {
   const { email } = await callSigned("POST /sapi/v1/sub-account/virtualSubAccount", { subAccountString: "a" });
-  const [{ subUserId }] = (await callSigned("GET /sapi/v1/sub-account/list")).subAccounts;
+  [{ subUserId: subAccountId }] = (await callSigned("GET /sapi/v1/sub-account/list")).subAccounts;
   const route = "POST /sapi/v1/sub-account/futures/internalTransfer";
   const terms = { toEmail: email, futuresType: 1, asset: "USDT", amount: 100 };
   assert.equal((await callSigned(route, terms)).code, -1102);
-  const signature = await signAction(`transfer ${accountId} ${subUserId} 100000000`);
+  const signature = await signAction(`transfer ${accountId} ${subAccountId} 100000000`);
   assert.equal((await callSigned(route, { ...terms, ...signature })).txnId, "1");
 });
 
@@ -180,6 +180,12 @@ test("a balance proof verifies with every operator stopped, and an altered one f
   }
   const proof = JSON.parse(await deployment.run("proof", "--balance", "--public-key", ownerKey));
   assert.equal(proof.equity, 470_000_000);
+  const proveAsOwner = (...args) =>
+    deployment.run("proof", "--balance", "--private-key", join(deployment.directory, "owner.pem"), ...args);
+  assert.equal(JSON.parse(await proveAsOwner()).equity, 35_000_000);
+  await assert.rejects(proveAsOwner("--sub-account", accountId), /no balance/);
+  const subAccount = await deployment.run("proof", "--balance", "--account", accountId, "--sub-account", subAccountId);
+  assert.equal(JSON.parse(subAccount).equity, 100_000_000);
   const file = join(deployment.directory, "proof.json");
   const verifyProof = (saved) => {
     writeFileSync(file, JSON.stringify(saved));

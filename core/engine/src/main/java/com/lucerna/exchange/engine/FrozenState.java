@@ -42,7 +42,7 @@ public interface FrozenState extends AutoCloseable {
     StateAudit getAudit();
 
     /**
-     * Returns the int32 id and int64 equity of every account, little endian, by ascending id, with 256 accounts in each array but the
+     * Returns the int32 id, int32 owner id and int64 equity of every account, little endian, by ascending id, with 256 accounts in each array but the
      * last. It is empty before rules version 5, and valid once {@link #encodeNextChunk} has returned 0.
      */
     default List<byte[]> getEquityPages() {

@@ -35,6 +35,10 @@ public final class OwnerStatement {
         return encodeText(accountId, requestId, "deposit " + amount, exchangeId);
     }
 
+    public static byte[] encodeBalanceRequest(String exchangeId, int holderId, long maxEpoch, int accountId) {
+        return encodeText(holderId, maxEpoch, "prove-balance " + accountId, exchangeId);
+    }
+
     /** Returns the text of a {@code RequestSecret}, which any key with a public key may sign. */
     public static byte[] encodeSecretRequest(String exchangeId, int keyId, byte[] challenge) {
         return ("lucerna-secret-request-v1 " + keyId + " " + HexFormat.of().formatHex(challenge) + " " + exchangeId)

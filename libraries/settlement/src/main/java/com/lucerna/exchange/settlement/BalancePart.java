@@ -10,7 +10,7 @@ import java.util.List;
  * @param pageCount the number of pages in the whole tree
  */
 public record BalancePart(long epoch, Digest chunksRoot, int pageCount, int firstPageIndex, List<byte[]> pages) {
-    /** 3 MiB of the engine's pages. */
+    /** 4 MiB of the engine's pages. */
     public static final int MAX_PAGE_COUNT = 1_024;
 
     /**
@@ -21,13 +21,12 @@ public record BalancePart(long epoch, Digest chunksRoot, int pageCount, int firs
      */
     public record Progress(int nextPageIndex, boolean isAccepted) {}
 
-    public static BalancePart selectPages(
-            long epoch, Digest chunksRoot, BalanceTree tree, int firstPageIndex, int maxPageCount) {
+    public static BalancePart selectPages(long epoch, BalanceTree tree, int firstPageIndex, int maxPageCount) {
         int pageCount = tree.getPages().size();
         int startIndex = Math.min(firstPageIndex, pageCount);
         return new BalancePart(
                 epoch,
-                chunksRoot,
+                tree.getChunksRoot(),
                 pageCount,
                 startIndex,
                 tree.getPages().subList(startIndex, Math.min(pageCount, startIndex + maxPageCount)));

@@ -150,8 +150,8 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public Optional<BalanceProof> findBalanceProof(int accountId) {
-        return findResource("balances/" + accountId, BalanceProof.class);
+    public Optional<BalanceProof> findBalanceProof(BalanceRequest request) {
+        return findResponse(() -> client.postResource("balanceproofs", request, BalanceProof.class));
     }
 
     /** Returns a part of the leader's balances, unless they are of an epoch up to {@code afterEpoch}. The client needs a replica's certificate. */
@@ -205,8 +205,12 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     private <T> Optional<T> findResource(String path, Class<T> responseType) {
+        return findResponse(() -> client.getResource(path, responseType));
+    }
+
+    private static <T> Optional<T> findResponse(Supplier<T> call) {
         try {
-            return Optional.of(client.getResource(path, responseType));
+            return Optional.of(call.get());
         } catch (RegistryRefusalException e) {
             if (e.getCode() == RefusalCode.NOT_FOUND) {
                 return Optional.empty();

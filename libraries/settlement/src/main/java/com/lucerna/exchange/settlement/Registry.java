@@ -75,8 +75,8 @@ public interface Registry {
     /** Adds to the balances of a registered checkpoint. Over HTTP it needs an operator's certificate. */
     BalancePart.Progress postBalances(BalancePart part);
 
-    /** Returns the account's proof under the latest checkpoint whose balances the registry holds, or nothing if those lack it. */
-    Optional<BalanceProof> findBalanceProof(int accountId);
+    /** Returns the proof under the latest checkpoint whose balances the registry holds, or nothing if the holder has no such account there. */
+    Optional<BalanceProof> findBalanceProof(BalanceRequest request);
 
     /** Pays the proven total, less what was already paid, to the account's own wallet. Anyone may submit a proof. */
     ClaimReceipt claimWithdrawal(WithdrawalProof proof);

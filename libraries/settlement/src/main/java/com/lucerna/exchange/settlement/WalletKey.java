@@ -42,6 +42,10 @@ public final class WalletKey {
                         expected.toBytes(), request.authenticator().toBytes());
     }
 
+    Digest computeTag(byte[] message) {
+        return new Digest(new Hmac(secret.toBytes()).computeTag(message));
+    }
+
     private static Digest computeHmac(byte[] key, CanonicalWriter message) {
         return new Digest(new Hmac(key).computeTag(message.toBytes()));
     }

@@ -38,9 +38,10 @@ final class BalanceStore {
     /** {@code equityLimit} is what the vault holds for the accounts at that checkpoint. */
     record Commitment(Digest stateDigest, long equityLimit) {}
 
-    private record Balances(long epoch, Digest chunksRoot, BalanceTree tree) {
+    private record Balances(long epoch, BalanceTree tree) {
         boolean matchesCommitment(Commitment commitment) {
-            return BalanceTree.computeStateDigest(chunksRoot, tree.getRoot()).equals(commitment.stateDigest());
+            return BalanceTree.computeStateDigest(tree.getChunksRoot(), tree.getRoot())
+                    .equals(commitment.stateDigest());
         }
     }
 
@@ -65,7 +66,7 @@ final class BalanceStore {
                 for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
                     pages.add(input.readNBytes(Math.min(input.readInt(), MAX_PAGE_BYTES)));
                 }
-                stored = new Balances(epoch, chunksRoot, new BalanceTree(pages));
+                stored = new Balances(epoch, new BalanceTree(chunksRoot, pages));
             } catch (IOException | IllegalArgumentException e) {
                 LOGGER.warn("file={} is damaged, and the next checkpoint replaces it: {}", balanceFile, e.toString());
             }
@@ -77,19 +78,14 @@ final class BalanceStore {
     }
 
     Optional<BalanceProof> findProof(int accountId) {
-        return findBalances()
-                .flatMap(balances -> balances.tree().createProof(balances.epoch(), balances.chunksRoot(), accountId));
+        return findBalances().flatMap(balances -> balances.tree().createProof(balances.epoch(), accountId));
     }
 
     Optional<BalancePart> findPart(long afterEpoch, int firstPageIndex) {
         return findBalances()
                 .filter(balances -> balances.epoch() > afterEpoch)
                 .map(balances -> BalancePart.selectPages(
-                        balances.epoch(),
-                        balances.chunksRoot(),
-                        balances.tree(),
-                        firstPageIndex,
-                        BalancePart.MAX_PAGE_COUNT));
+                        balances.epoch(), balances.tree(), firstPageIndex, BalancePart.MAX_PAGE_COUNT));
     }
 
     synchronized BalancePart.Progress addPart(BalancePart part) {
@@ -109,11 +105,16 @@ final class BalanceStore {
         if (part.firstPageIndex() != pendingPages.size()) {
             return new BalancePart.Progress(pendingPages.size(), false);
         }
+        if (!part.pages().stream().allMatch(BalanceTree::hasWholeEntries)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST, "a page of epoch=" + part.epoch() + " has no whole entries");
+        }
         pendingPages.addAll(part.pages());
         int nextPageIndex = pendingPages.size();
         if (nextPageIndex >= part.pageCount()) {
-            var balances = new Balances(part.epoch(), part.chunksRoot(), new BalanceTree(pendingPages));
+            List<byte[]> pages = List.copyOf(pendingPages);
             pendingPages.clear();
+            var balances = new Balances(part.epoch(), new BalanceTree(part.chunksRoot(), pages));
             checkBalances(balances, commitment);
             saveBalances(balances);
             stored = balances;
@@ -166,7 +167,7 @@ final class BalanceStore {
                             StandardOpenOption.DSYNC),
                     WRITE_BYTES))) {
                 output.writeLong(balances.epoch());
-                output.write(balances.chunksRoot().toBytes());
+                output.write(balances.tree().getChunksRoot().toBytes());
                 output.writeInt(balances.tree().getPages().size());
                 for (byte[] page : balances.tree().getPages()) {
                     output.writeInt(page.length);

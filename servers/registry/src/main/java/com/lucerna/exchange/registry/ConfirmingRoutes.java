@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry;
 
+import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -100,6 +101,14 @@ final class ConfirmingRoutes implements Routes {
             }
             case "POST approvals", "POST announcements" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
+            case "POST balanceproofs" -> {
+                if (findPeer(source, PeerIdentity.Role.GATEWAY).isPresent()) {
+                    return registry.getBalances()
+                            .findProof(RegistryRoutes.parseJson(body, BalanceRequest.class)
+                                    .accountId())
+                            .orElseThrow(RegistryRoutes::createMissingBalance);
+                }
+            }
             case "GET balancepages/{id}" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
                 int firstPageIndex = RegistryRoutes.parseInt(

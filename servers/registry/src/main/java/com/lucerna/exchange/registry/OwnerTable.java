@@ -17,11 +17,15 @@ record OwnerTable(JournaledTables tables) {
                 row -> row.getInt(1), "SELECT account_id FROM owners WHERE owner_key = ?", (Object) ownerKey.toBytes());
     }
 
-    VerifyingKey getOwnerKey(int accountId) {
+    Optional<VerifyingKey> findOwnerKey(int accountId) {
         return tables.findRow(
-                        row -> new VerifyingKey(row.getBytes(1)),
-                        "SELECT owner_key FROM owners WHERE account_id = ?",
-                        accountId)
+                row -> new VerifyingKey(row.getBytes(1)),
+                "SELECT owner_key FROM owners WHERE account_id = ?",
+                accountId);
+    }
+
+    VerifyingKey getOwnerKey(int accountId) {
+        return findOwnerKey(accountId)
                 .orElseThrow(() ->
                         new RegistryRefusalException(RefusalCode.NOT_FOUND, "no owner key has accountId=" + accountId));
     }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.BalancePart;
+import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -53,9 +54,9 @@ final class RegistryRoutes implements Routes {
                 registry.findWithdrawalProof(parseInt("accountId", path.group(2)))
                         .orElseThrow(() ->
                                 createNotFound("no checkpoint covers a withdrawal of accountId=" + path.group(2)));
-            case "GET balances/{id}" ->
-                registry.findBalanceProof(parseInt("accountId", path.group(2)))
-                        .orElseThrow(() -> createNotFound("no checkpoint has a balance of accountId=" + path.group(2)));
+            case "POST balanceproofs" ->
+                registry.findBalanceProof(parseJson(body, BalanceRequest.class))
+                        .orElseThrow(RegistryRoutes::createMissingBalance);
             case "POST balancepages" -> registry.postBalances(parseJson(body, BalancePart.class));
             case "GET checkpoints/{id}" ->
                 registry.findCheckpoint(parseLong("epoch", path.group(2)))
@@ -161,6 +162,10 @@ final class RegistryRoutes implements Routes {
         } catch (NumberFormatException _) {
             throw createInvalid(name + "=" + text + " is not a 64-bit integer");
         }
+    }
+
+    static RegistryRefusalException createMissingBalance() {
+        return createNotFound("no checkpoint has a balance of that accountId and holderId");
     }
 
     static RegistryRefusalException createNotFound(String message) {

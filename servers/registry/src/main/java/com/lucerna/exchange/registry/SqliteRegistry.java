@@ -16,6 +16,7 @@ import com.lucerna.exchange.registry.journal.JournalHead;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.BalancePart;
+import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.ClusterHistory;
@@ -320,8 +321,9 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public Optional<BalanceProof> findBalanceProof(int accountId) {
-        return balances.findProof(accountId);
+    public Optional<BalanceProof> findBalanceProof(BalanceRequest request) {
+        var access = new BalanceAccess(genesis, id -> computeReadOnly(() -> new OwnerTable(tables).findOwnerKey(id)));
+        return access.findProof(request, balances);
     }
 
     BalanceStore getBalances() {

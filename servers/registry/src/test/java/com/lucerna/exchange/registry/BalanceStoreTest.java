@@ -13,6 +13,7 @@ import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.settlement.BalancePart;
+import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -65,7 +66,7 @@ class BalanceStoreTest {
         assertRefused(
                 RefusalCode.INCONSISTENT_CHECKPOINT,
                 () -> postPages(3, registerTree(3, Long.MAX_VALUE, Long.MAX_VALUE), 0, 2));
-        assertThat(registry.findBalanceProof(2).orElseThrow().equity()).isEqualTo(-5);
+        assertThat(findProof(2).orElseThrow().equity()).isEqualTo(-5);
     }
 
     @Test
@@ -73,12 +74,12 @@ class BalanceStoreTest {
         BalanceTree tree = registerTree(1, 10, 20, 30);
         assertThat(postPages(1, tree, 0, 2)).isEqualTo(new BalancePart.Progress(2, true));
         assertThat(postPages(1, tree, 0, 2)).isEqualTo(new BalancePart.Progress(2, false));
-        assertThat(registry.findBalanceProof(0)).isEmpty();
+        assertThat(findProof(0)).isEmpty();
         assertThat(postPages(1, tree, 2, 2)).isEqualTo(new BalancePart.Progress(3, true));
 
         restartRegistry();
         assertThat(IntStream.rangeClosed(-1, 5)
-                        .mapToObj(registry::findBalanceProof)
+                        .mapToObj(this::findProof)
                         .flatMap(Optional::stream)
                         .map(BalanceProof::equity))
                 .containsExactly(10L, 20L, 30L);
@@ -88,16 +89,16 @@ class BalanceStoreTest {
         bytes[bytes.length - 1] ^= 1;
         Files.write(file, bytes);
         restartRegistry();
-        assertThat(registry.findBalanceProof(0)).isEmpty();
+        assertThat(findProof(0)).isEmpty();
         postPages(1, tree, 0, 3);
-        assertThat(registry.findBalanceProof(0)).isPresent();
+        assertThat(findProof(0)).isPresent();
     }
 
     @Test
     void noAlteredProofVerifies() {
         postPages(1, registerTree(1, 10, 20, 30), 0, 3);
         Checkpoint checkpoint = registry.findCheckpoint(1).orElseThrow().checkpoint();
-        BalanceProof proof = registry.findBalanceProof(2).orElseThrow();
+        BalanceProof proof = findProof(2).orElseThrow();
         String json = RegistryJson.MAPPER.writeValueAsString(proof);
         assertThat(RegistryJson.MAPPER.readValue(json, BalanceProof.class).verifyAgainst(checkpoint))
                 .isTrue();
@@ -118,15 +119,18 @@ class BalanceStoreTest {
     @Test
     void aFollowerCopiesTheBalancesAndServesProofsAfterTheLeadersLoss() throws IOException, InterruptedException {
         int accountCount = Boolean.getBoolean("lucerna.fullSize") ? 10_240_000 : 512_000;
-        var tree = new BalanceTree(IntStream.range(0, accountCount / 256)
-                .mapToObj(pageIndex -> {
-                    ByteBuffer page = ByteBuffer.allocate(256 * 12).order(ByteOrder.LITTLE_ENDIAN);
-                    IntStream.range(0, 256)
-                            .forEach(index -> page.putInt(pageIndex * 256 + index)
-                                    .putLong(index % 2 == 0 ? pageIndex : -pageIndex));
-                    return page.array();
-                })
-                .toList());
+        var tree = new BalanceTree(
+                CHUNKS_ROOT,
+                IntStream.range(0, accountCount / 256)
+                        .mapToObj(pageIndex -> {
+                            ByteBuffer page = ByteBuffer.allocate(256 * 16).order(ByteOrder.LITTLE_ENDIAN);
+                            IntStream.range(0, 256)
+                                    .forEach(index -> page.putInt(pageIndex * 256 + index)
+                                            .putInt(0)
+                                            .putLong(index % 2 == 0 ? pageIndex : -pageIndex));
+                            return page.array();
+                        })
+                        .toList());
         try (var cluster = new ReplicaCluster(Files.createDirectory(directory.resolve("cluster")))) {
             cluster.issueCertificate(
                     "operator-1-0", new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0), List.of("127.0.0.1"));
@@ -136,11 +140,14 @@ class BalanceStoreTest {
             registerTree(1, tree);
             assertRefused(
                     RefusalCode.UNAUTHORIZED,
-                    () -> cluster.client.postBalances(BalancePart.selectPages(1, CHUNKS_ROOT, tree, 0, 1)));
+                    () -> cluster.client.postBalances(BalancePart.selectPages(1, tree, 0, 1)));
+            assertRefused(
+                    RefusalCode.UNAUTHORIZED,
+                    () -> cluster.client.findBalanceProof(BalanceRequest.createForGateway(2)));
             try (HttpRegistry operator = HttpRegistry.createClient(cluster.deployment, "operator-1-0")) {
                 for (int pageIndex = 0; pageIndex < tree.getPages().size(); ) {
-                    pageIndex = operator.postBalances(BalancePart.selectPages(
-                                    1, CHUNKS_ROOT, tree, pageIndex, BalancePart.MAX_PAGE_COUNT))
+                    pageIndex = operator.postBalances(
+                                    BalancePart.selectPages(1, tree, pageIndex, BalancePart.MAX_PAGE_COUNT))
                             .nextPageIndex();
                 }
             }
@@ -165,13 +172,63 @@ class BalanceStoreTest {
                             .anyMatch(id ->
                                     id != leaderId && cluster.getStored(id).isLeader()));
 
-            BalanceProof proof =
-                    cluster.client.findBalanceProof(accountCount - 2).orElseThrow();
+            BalanceProof proof = cluster.client
+                    .findBalanceProof(createRequest(accountCount - 2, 0))
+                    .orElseThrow();
             assertThat(proof.equity()).isEqualTo(accountCount / 256 - 1);
             assertThat(proof.verifyAgainst(
                             cluster.client.findCheckpoint(1).orElseThrow().checkpoint()))
                     .isTrue();
         }
+    }
+
+    @Test
+    void onlyAKeyOfTheAccountOrOfItsOwnerGetsAProof() {
+        postPages(3, registerTree(3, 10, 20, 30), 0, 3);
+        assertThat(registry.findBalanceProof(createRequest(4, 4)).map(BalanceProof::equity))
+                .contains(30L);
+        assertThat(registry.findBalanceProof(createRequest(4, 2)).map(BalanceProof::equity))
+                .contains(30L);
+        assertThat(registry.findBalanceProof(createRequest(2, 4))).isEmpty();
+        assertThat(registry.findBalanceProof(createRequest(4, 0))).isEmpty();
+
+        var request = new BalanceRequest(2, 2, 3, "");
+        String authenticator = createRequest(2, 2).authenticator();
+        for (BalanceRequest refused : List.of(
+                BalanceRequest.createForGateway(2),
+                request.withHmac(GENESIS.exchangeId(), GENESIS.deriveWalletKey(0)),
+                request.withHmac("other", GENESIS.deriveWalletKey(2)),
+                request.withSignature(GENESIS.exchangeId(), RegistryFixture.createKey(1, 0)),
+                new BalanceRequest(2, 2, 2, "").withHmac(GENESIS.exchangeId(), GENESIS.deriveWalletKey(2)),
+                new BalanceRequest(4, 2, Long.MAX_VALUE, authenticator),
+                new BalanceRequest(2, 2, 4, authenticator))) {
+            assertRefused(RefusalCode.UNAUTHORIZED, () -> registry.findBalanceProof(refused));
+        }
+    }
+
+    @Test
+    void aProofDoesNotConfirmAGuessOfAnotherAccountsEquity() {
+        ByteBuffer page = ByteBuffer.allocate(32).order(ByteOrder.LITTLE_ENDIAN);
+        page.putInt(1).putInt(1).putLong(10).putInt(2).putInt(2).putLong(0x1122_3344);
+        var tree = new BalanceTree(CHUNKS_ROOT, List.of(page.array()));
+        BalanceProof proof = tree.createProof(1, 1).orElseThrow();
+
+        assertThat(RegistryJson.MAPPER.writeValueAsString(proof))
+                .doesNotContain(
+                        "44332211",
+                        CHUNKS_ROOT.toString(),
+                        tree.createProof(1, 2).orElseThrow().salt());
+        assertThat(new BalanceTree(proof.chunksDigest(), tree.getPages()).getRoot())
+                .isNotEqualTo(proof.balanceRoot());
+    }
+
+    private Optional<BalanceProof> findProof(int accountId) {
+        return registry.findBalanceProof(createRequest(accountId, accountId));
+    }
+
+    private static BalanceRequest createRequest(int accountId, int holderId) {
+        return new BalanceRequest(accountId, holderId, Long.MAX_VALUE, "")
+                .withHmac(GENESIS.exchangeId(), GENESIS.deriveWalletKey(holderId));
     }
 
     private void restartRegistry() {
@@ -180,7 +237,7 @@ class BalanceStoreTest {
     }
 
     private BalancePart.Progress postPages(long epoch, BalanceTree tree, int firstPageIndex, int pageCount) {
-        return registry.postBalances(BalancePart.selectPages(epoch, CHUNKS_ROOT, tree, firstPageIndex, pageCount));
+        return registry.postBalances(BalancePart.selectPages(epoch, tree, firstPageIndex, pageCount));
     }
 
     private BalanceTree registerTree(long epoch, long... equities) {
@@ -205,14 +262,17 @@ class BalanceStoreTest {
         return tree;
     }
 
-    /** The accounts have even ids, and a page each. */
+    /** The accounts have even ids, and a page each. Account 2 owns account 4. */
     private static BalanceTree createTree(long... equities) {
-        return new BalanceTree(IntStream.range(0, equities.length)
-                .mapToObj(index -> ByteBuffer.allocate(12)
-                        .order(ByteOrder.LITTLE_ENDIAN)
-                        .putInt(2 * index)
-                        .putLong(equities[index])
-                        .array())
-                .toList());
+        return new BalanceTree(
+                CHUNKS_ROOT,
+                IntStream.range(0, equities.length)
+                        .mapToObj(index -> ByteBuffer.allocate(16)
+                                .order(ByteOrder.LITTLE_ENDIAN)
+                                .putInt(2 * index)
+                                .putInt(index == 2 ? 2 : 2 * index)
+                                .putLong(equities[index])
+                                .array())
+                        .toList());
     }
 }

@@ -108,13 +108,24 @@ public final class WebApiExtension implements GatewayExtension {
                         .defaultRequestsPerSecond());
         HttpRegistry registry = HttpRegistry.createClient(deployment);
         stopActions.push(registry::close);
+        // The registry queues requests by certificate, so anonymous calls under this one would delay the gateway's own.
+        HttpRegistry authenticatedRegistry =
+                HttpRegistry.createClient(deployment, Deployment.getGatewayName(gatewayIndex));
+        stopActions.push(authenticatedRegistry::close);
         var server = new WebServer(
                 connectionLoops,
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
                 settings.createPolicy(
                         masterSecrets, ExchangeHistory.loadHistory(deployment).historyId(), clock),
-                new WebApi(publicData, accounts, info, registry, () -> listGatewayUrls(deployment), clock));
+                new WebApi(
+                        publicData,
+                        accounts,
+                        info,
+                        registry,
+                        authenticatedRegistry,
+                        () -> listGatewayUrls(deployment),
+                        clock));
         stopActions.push(server::close);
         if (!"false".equals(System.getProperty("lucerna.warmup"))) {
             WebWarmUp.sendCalls(

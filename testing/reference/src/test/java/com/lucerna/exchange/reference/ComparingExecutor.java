@@ -99,6 +99,7 @@ final class ComparingExecutor implements BatchExecutor {
                     entries.hasRemaining();
                     accountCount++) {
                 int accountId = entries.getInt();
+                entries.getInt();
                 long equity = entries.getLong();
                 equityTotal += equity;
                 if (accountCount < MAX_COMPARED_EQUITY_COUNT) {

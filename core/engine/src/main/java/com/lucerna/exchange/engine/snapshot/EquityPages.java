@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +17,9 @@ import org.agrona.UnsafeApi;
  * holder. See {@link FrozenState#getEquityPages}.
  */
 final class EquityPages {
-    private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
+    private static final int OWNER_OFFSET = Integer.BYTES;
+    private static final int EQUITY_OFFSET = OWNER_OFFSET + Integer.BYTES;
+    private static final int ENTRY_BYTES = EQUITY_OFFSET + Long.BYTES;
     private static final int PAGE_ENTRY_COUNT = 256;
     private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
 
@@ -43,6 +46,7 @@ final class EquityPages {
             case ACCOUNT -> addAccount(AccountRecord.ACCOUNT_ID.get(record), AccountRecord.CASH.get(record));
             case MARGIN_SETTING -> addSetting(record);
             case POSITION -> addPosition(record);
+            case MEMBER -> setOwner(MemberRecord.ACCOUNT_ID.get(record), MemberRecord.OWNER_ID.get(record));
             default -> {}
         }
     }
@@ -64,7 +68,8 @@ final class EquityPages {
             pages.add(new byte[PAGE_ENTRY_COUNT * ENTRY_BYTES]);
         }
         UnsafeApi.putInt(pages.getLast(), ARRAY_OFFSET + offset, accountId);
-        UnsafeApi.putLong(pages.getLast(), ARRAY_OFFSET + offset + Integer.BYTES, cash);
+        UnsafeApi.putInt(pages.getLast(), ARRAY_OFFSET + offset + OWNER_OFFSET, accountId);
+        UnsafeApi.putLong(pages.getLast(), ARRAY_OFFSET + offset + EQUITY_OFFSET, cash);
     }
 
     private void addSetting(long setting) {
@@ -96,7 +101,22 @@ final class EquityPages {
         }
     }
 
+    private void setOwner(int accountId, int ownerId) {
+        if (accountId <= EngineLimits.MAX_ID) {
+            int index = findEntryIndex(accountId);
+            UnsafeApi.putInt(
+                    pages.get(index / PAGE_ENTRY_COUNT), ARRAY_OFFSET + getOffset(index) + OWNER_OFFSET, ownerId);
+        }
+    }
+
     private void addEquity(int accountId, long amount) {
+        int index = findEntryIndex(accountId);
+        byte[] page = pages.get(index / PAGE_ENTRY_COUNT);
+        long offset = ARRAY_OFFSET + getOffset(index) + EQUITY_OFFSET;
+        UnsafeApi.putLong(page, offset, UnsafeApi.getLong(page, offset) + amount);
+    }
+
+    private int findEntryIndex(int accountId) {
         int lowIndex = 0;
         for (int highIndex = entryCount - 1; lowIndex < highIndex; ) {
             int index = (lowIndex + highIndex) >>> 1;
@@ -106,9 +126,7 @@ final class EquityPages {
                 highIndex = index;
             }
         }
-        byte[] page = pages.get(lowIndex / PAGE_ENTRY_COUNT);
-        long offset = ARRAY_OFFSET + getOffset(lowIndex) + Integer.BYTES;
-        UnsafeApi.putLong(page, offset, UnsafeApi.getLong(page, offset) + amount);
+        return lowIndex;
     }
 
     private static int getOffset(int entryIndex) {

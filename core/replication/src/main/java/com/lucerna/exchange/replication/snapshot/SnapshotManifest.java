@@ -43,7 +43,7 @@ public record SnapshotManifest(
                 : BalanceTree.computeStateDigest(computeChunksRoot(chunks), balanceRoot);
     }
 
-    public static Digest computeChunksRoot(List<ChunkDescriptor> chunks) {
+    static Digest computeChunksRoot(List<ChunkDescriptor> chunks) {
         return new MerkleTree(
                         MerkleDomain.STATE,
                         chunks.stream().map(ChunkDescriptor::hash).toList())

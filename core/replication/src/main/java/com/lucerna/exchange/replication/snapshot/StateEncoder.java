@@ -102,7 +102,8 @@ public final class StateEncoder {
                     "withdrawnTotal=" + audit.withdrawnTotal() + " exceeds depositedTotal=" + audit.depositedTotal());
         }
         List<byte[]> equityPages = epoch.engine().getEquityPages();
-        BalanceTree balances = equityPages.isEmpty() ? null : new BalanceTree(equityPages);
+        BalanceTree balances =
+                equityPages.isEmpty() ? null : new BalanceTree(SnapshotManifest.computeChunksRoot(chunks), equityPages);
         Digest balanceRoot = balances == null ? null : balances.getRoot();
         ClusterState state = epoch.cluster().copyState();
         var checkpoint = new Checkpoint(

@@ -1,20 +1,15 @@
 package com.lucerna.exchange.registry.command;
 
-import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.client.Decimals;
-import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.OwnerDepositRequest;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.WalletKey;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,11 +20,8 @@ public final class DepositCommand extends AccountCommand {
     @Option(names = "--amount", required = true, paramLabel = "AMOUNT", description = "With at most 6 decimals.")
     private BigDecimal amount = BigDecimal.ZERO;
 
-    @Option(
-            names = "--wallet-key",
-            paramLabel = "FILE",
-            description = "From 'lucerna wallet --export-key'. Default: derived from the administrator's keys.")
-    private @Nullable Path keyFile;
+    @Mixin
+    private final WalletKeyOption walletKeyOption = new WalletKeyOption();
 
     @Mixin
     private final RequestIdOption requestIdOption = new RequestIdOption();
@@ -47,9 +39,7 @@ public final class DepositCommand extends AccountCommand {
     }
 
     private LongFunction<Deposit> prepareDeposit(Registry registry, int accountId, long cashUnits) {
-        WalletKey key = keyFile == null
-                ? DeploymentIdentities.loadWalletKey(loadDeployment(), accountId)
-                : new WalletKey(accountId, new Digest(SecretFiles.readSecret(keyFile)));
+        WalletKey key = walletKeyOption.loadKey(this::loadDeployment, accountId);
         return requestId -> registry.depositFunds(key.createDepositRequest(requestId, cashUnits));
     }
 

@@ -4,14 +4,18 @@ import com.lucerna.exchange.checkpoint.BalanceProof;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.settlement.RegistryStatus;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 
@@ -21,22 +25,32 @@ import tools.jackson.core.JacksonException;
         description =
                 "Verify an account's withdrawals or equity against a checkpoint's signatures locally, and print the proof as JSON.")
 public final class ProofCommand extends AccountCommand {
+    private static final int EPOCH_SLACK = 2;
+
     @Option(names = "--balance", description = "Prove the account's equity instead of its withdrawals.")
     private boolean isOfBalance;
 
     @Option(names = "--file", paramLabel = "FILE", description = "Verify this saved proof instead of the latest one.")
     private @Nullable Path file;
 
+    @Option(names = "--sub-account", paramLabel = "ID", description = "Prove this sub-account, with its owner's key.")
+    private @Nullable Integer subAccountId;
+
+    @Mixin
+    private final WalletKeyOption walletKeyOption = new WalletKeyOption();
+
     @Override
     void callRegistry(Registry registry) {
-        int accountId = getAccountId(registry);
+        int holderId = getAccountId(registry);
+        int accountId = Objects.requireNonNullElse(subAccountId, holderId);
         if (isOfBalance) {
             BalanceProof proof = file != null
                     ? readProof(file, BalanceProof.class)
-                    : registry.findBalanceProof(accountId)
+                    : registry.findBalanceProof(createRequest(registry.getStatus(), accountId, holderId))
                             .orElseThrow(
                                     () -> new UserInputException(
-                                            "the registry has no balance of account=" + accountId
+                                            "the registry has no balance of account=" + accountId + " that holder="
+                                                    + holderId + " may read"
                                                     + "; it needs a checkpoint of rules version 5 that follows the account's creation"));
             checkProof(
                     registry,
@@ -60,6 +74,15 @@ public final class ProofCommand extends AccountCommand {
                     checkpoint -> proof.leaf().accountId() == accountId && proof.verifyAgainst(checkpoint));
             printLine(RegistryJson.MAPPER.writeValueAsString(proof));
         }
+    }
+
+    private BalanceRequest createRequest(RegistryStatus status, int accountId, int holderId) {
+        // Checkpoints can be registered before the request arrives.
+        var request = new BalanceRequest(accountId, holderId, status.latestEpoch() + EPOCH_SLACK, "");
+        return findPrivateKey()
+                .map(key -> request.withSignature(status.exchangeId(), key))
+                .orElseGet(() ->
+                        request.withHmac(status.exchangeId(), walletKeyOption.loadKey(this::loadDeployment, holderId)));
     }
 
     private static <T> T readProof(Path proofFile, Class<T> type) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.OwnerDepositRequest;
 import com.lucerna.exchange.settlement.OwnerFundingRequest;
@@ -47,13 +48,13 @@ public final class WalletEndpoints {
                 .orElse(0L);
     }
 
-    /** This one is a signed call, which names the account. Amounts in the proof are integers, as the registry gives them. */
+    /** A signed call, which needs a client with the gateway's certificate. Amounts in the proof are integers, as the registry gives them. */
     public CompletableFuture<JsonNode> getBalanceProof(WebAccount account, Parameters parameters) {
         parameters.checkNames(Set.of());
         return account.session
                 .readAccount()
-                .thenCompose(state -> calls.startRead(registry ->
-                        RegistryJson.MAPPER.valueToTree(registry.findBalanceProof(state.accountId())
+                .thenCompose(state -> calls.startRead(registry -> RegistryJson.MAPPER.valueToTree(
+                        registry.findBalanceProof(BalanceRequest.createForGateway(state.accountId()))
                                 .orElseThrow(() -> new ApiException(
                                         ApiException.REFUSED, "No checkpoint has this account's balance yet.")))));
     }

@@ -69,6 +69,7 @@ public final class WebApi {
             SessionExecutor<AccountSessions> accounts,
             ExchangeInfo info,
             Registry registry,
+            Registry authenticatedRegistry,
             Supplier<List<String>> gatewayUrlLister,
             EpochClock clock) {
         String quoteAsset = info.quoteAsset();
@@ -120,6 +121,9 @@ public final class WebApi {
         addMarginRoutes(new MarginEndpoints(accounts.getState().getCatalog()));
         addSubAccountRoutes(new SubAccountEndpoints(quoteAsset));
         addSettlementRoutes(new RegistryCalls(registry), quoteAsset);
+        addSigned(
+                "GET /lucerna/v1/balanceProof",
+                new WalletEndpoints(new RegistryCalls(authenticatedRegistry))::getBalanceProof);
         new AccountHistoryEndpoints(accounts.getState().getCatalog(), quoteAsset)
                 .getRoutes()
                 .forEach(this::addSigned);
@@ -181,7 +185,6 @@ public final class WebApi {
                                 .thenApply(key -> Json.createObject()
                                         .put("apiKey", caller.issueWebKey(call, key))
                                         .put("accountId", key.accountId()))));
-        addSigned("GET /lucerna/v1/balanceProof", new WalletEndpoints(registry)::getBalanceProof);
         addSigned("GET /lucerna/v1/keys", KeyEndpoints::listKeys);
         addCommand("POST /lucerna/v1/keys", KeyEndpoints::createKey);
         addCommand("DELETE /lucerna/v1/keys", KeyEndpoints::revokeKey);

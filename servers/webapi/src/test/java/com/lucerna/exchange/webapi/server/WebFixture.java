@@ -132,6 +132,7 @@ final class WebFixture implements AutoCloseable {
                             accounts,
                             new ExchangeInfo("USDT", 50, 1_000),
                             ABSENT_REGISTRY,
+                            ABSENT_REGISTRY,
                             List::of,
                             clock));
         } catch (IOException exception) {

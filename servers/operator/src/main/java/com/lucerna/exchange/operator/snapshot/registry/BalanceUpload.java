@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.snapshot.registry;
 
 import com.lucerna.exchange.checkpoint.BalanceTree;
-import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import com.lucerna.exchange.settlement.BalancePart;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -18,7 +17,6 @@ final class BalanceUpload {
     private static final Logger LOGGER = LoggerFactory.getLogger(BalanceUpload.class);
 
     private final long epoch;
-    private final Digest chunksRoot;
     private final BalanceTree tree;
     private int nextPageIndex;
     private boolean isSending = true;
@@ -26,7 +24,6 @@ final class BalanceUpload {
 
     BalanceUpload(SnapshotManifest manifest, BalanceTree tree) {
         epoch = manifest.getEpoch();
-        chunksRoot = SnapshotManifest.computeChunksRoot(manifest.chunks());
         this.tree = tree;
     }
 
@@ -46,8 +43,8 @@ final class BalanceUpload {
             return;
         }
         try {
-            BalancePart.Progress progress = registry.postBalances(BalancePart.selectPages(
-                    epoch, chunksRoot, tree, nextPageIndex, isSending ? BalancePart.MAX_PAGE_COUNT : 0));
+            BalancePart.Progress progress = registry.postBalances(
+                    BalancePart.selectPages(epoch, tree, nextPageIndex, isSending ? BalancePart.MAX_PAGE_COUNT : 0));
             isSending = progress.isAccepted();
             hasAdvanced = isSending;
             nextPageIndex = progress.nextPageIndex();
