@@ -18,13 +18,8 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [kb08](bugs/kb08-orders-after-mass-cancel.md) | open | Mass-cancelled orders are still read, and other orders are rejected against them |
 | [kb14-cut-in-upgrade-from-a-release](bugs/kb14-cut-in-upgrade-from-a-release.md) | open | A cut after `COMMIT` stops an upgrade from a released version |
 | [kb15](bugs/kb15-handoff-on-starved-cpus.md) | open | Handoffs abort or pause for too long on a busy machine |
-<<<<<<< Updated upstream
 | [kb16](bugs/kb16-failover-with-raised-timeout.md) | fixed | A failover exceeds 300 ms while the election timeout is still raised |
 | [kb17](bugs/kb17-refusals-under-capacity.md) | open | Orders under capacity are refused with a majority up |
-=======
-| [kb16](bugs/kb16-failover-with-raised-timeout.md) | open | A failover exceeds 300 ms while the election timeout is still raised |
-| [kb17](bugs/kb17-refusals-under-capacity.md) | fixed | Orders under capacity are refused with a majority up |
->>>>>>> Stashed changes
 | [kb18](bugs/kb18-false-no-majority.md) | open | Slow operators are reported as a lost majority |
 | [kb20](bugs/kb20-engine-exception-stops-all-operators.md) | fixed | An exception in the engine stops every operator at every restart |
 | [kb23-long-replay](bugs/kb23-long-replay.md) | open | An account's resume of over 131,072 events gets a gap although the operator holds them |

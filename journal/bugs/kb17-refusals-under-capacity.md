@@ -1,6 +1,6 @@
 # kb17: Orders under capacity are refused with a majority up
 
-State: fixed.
+State: open.
 
 The [runs on many machines](../scale.md) found it.
 
@@ -12,12 +12,8 @@ restart. Some of the causes were removed then.
 A trace of the test below shows the refusals from `max_queue_delay_ms`, 500 ms, until the handover, by which time requests have waited over 900 ms. A higher limit would therefore turn
 refusals into unknown outcomes, which are worse for a trader. An earlier handover was not tried: handovers without a fault are [a bug already](kb18-false-no-majority.md).
 
-<<<<<<< Updated upstream
 **Test.** `SlowOperatorTest.leaderWithACappedLinkCausesNoRefusal`, an expected failure. It covers the capped leader only.
 
 **Later.** The test passes with an [earlier transfer](../failure-detector.md). One of 20 seeds still has refusals, four of them.
-=======
-**Fix.** A slow leader now hands over earlier, and [a slowdown no longer counts as overload](../overload.md#one-mechanism-and-no-refusal-for-a-slowdown). New orders are still refused after a wait of 500 ms, and when a backlog does not drain in 700 ms.
 
-**Tests.** `SlowOperatorTest.leaderWithACappedLinkCausesNoRefusal` and `OverloadTest.refusesNothingForABriefSlowdownOfALightlyLoadedCluster`.
->>>>>>> Stashed changes
+A [brief slowdown](../overload.md#one-mechanism-and-no-refusal-for-a-slowdown) no longer counts as overload: `OverloadTest.refusesNothingForABriefSlowdownOfALightlyLoadedCluster`.
