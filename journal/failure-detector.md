@@ -33,8 +33,9 @@ The rules against split votes stay as they were, scaled by the round trip.
 | 2 ms | 77 ms | 1.04 s | 1.0% |
 | 10 ms | 133 ms | Unbounded: two requests had no outcome at the end, which the run reported as a violation of P10 | 1.2% |
 
-A repeat at 20,000/s showed that the two surviving gateways reach the limit of 20,000 descriptors. Some sessions then wait in their accept queues, with doubling timeouts. The SDK now tries other
-gateways in parallel after one timeout, and the benchmark starts six gateways. The runs at 200,000/s were not repeated.
+A repeat at 20,000/s showed that the two surviving gateways reach the limit of 20,000 descriptors. Some sessions then wait in their accept queues, and `lose_site`
+never restarted the lost gateway. It now does, and the benchmark starts six gateways. The runs at 200,000/s were not repeated. Parallel attempts after a
+session's first timeout were tried meanwhile, showed no gain, and were removed.
 
 ## What failed
 
@@ -43,4 +44,5 @@ gateways in parallel after one timeout, and the benchmark starts six gateways. T
 | An operator was blocked from leading only while its failed delay far exceeded its present one | All links capped: a third transfer | Any recent failure for slowness blocks it |
 | A slow leader decided after 220 ms, and then waited 100 ms more for its queue | Capped link: refusals in 7 of 8 seeds | With a delay over two timeouts, the successor campaigns as soon as it can win |
 | A gateway counted as cut off only if all operators were silent | Seed 9100251: 1,157 ms, beside an operator of its own site | A responsive minority counts too |
+| A transfer awaited a successor that had just been lost | Seed 9300200: 1,471 ms | A silent successor is not awaited |
 | That notice waited for the leader's recent delays | 4 of about 1,600 site seeds, with 1,018 to 1,128 ms | Only the name `NO_MAJORITY` waits for them |

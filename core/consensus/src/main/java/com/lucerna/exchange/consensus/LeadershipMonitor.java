@@ -92,11 +92,11 @@ final class LeadershipMonitor {
     /**
      * A successor that lacks entries may lose its election, so it gets them first if their pace so far allows. A slow leader
      * may need seconds for that, and the election then decides whose log suffices. One more timeout is allowed while the
-     * successor would lose that election.
+     * successor would lose that election. A silent successor is not awaited, because proposals wait meanwhile.
      */
     private boolean isSuccessorDue(FollowerProgress follower, long nowNs) {
         long lastIndex = state.log.getLastIndex();
-        if (follower.matchIndex == lastIndex) {
+        if (follower.matchIndex == lastIndex || !replication.isActiveVoter(follower)) {
             return true;
         }
         double timeoutCount = (double) (nowNs - transferStartNs) / state.detector.getBaseTimeoutNs();

@@ -142,6 +142,23 @@ class ElectionTest {
         assertThat(cluster.findLeader()).isEqualTo(leaderId);
     }
 
+    @Test
+    void resumesProposalsSoonIfSuccessorFailsWhileItCatchesUp() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        int successorId = cluster.getPeer(leaderId, 1);
+        for (int count = 0; count < 20; count++) {
+            cluster.propose(leaderId);
+        }
+        cluster.run(1);
+        cluster.isBlocked[leaderId][successorId] = true;
+        cluster.propose(leaderId);
+        cluster.getRaft(leaderId).transferLeadership(successorId, "was slow");
+
+        assertThat(cluster.waitUntil(() -> cluster.getRaft(leaderId).canPropose()))
+                .isLessThan(250);
+    }
+
     @ParameterizedTest(name = "unelectableOffset={0}")
     @ValueSource(ints = {1, 2})
     void resigningLeaderPrefersAnElectableSuccessor(int unelectableOffset) {

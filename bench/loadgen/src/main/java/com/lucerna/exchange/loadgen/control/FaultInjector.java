@@ -114,7 +114,8 @@ final class FaultInjector {
         double endSeconds = clock.getRunSeconds();
         countMajority(fault, -1, node);
         // After a handoff the old cluster's operators are not started again.
-        boolean isInUse = cluster.listGenerations().contains(node.generation());
+        boolean isInUse =
+                node.kind() != Node.Kind.OPERATOR || cluster.listGenerations().contains(node.generation());
         if (isInUse) {
             undo.run();
         }

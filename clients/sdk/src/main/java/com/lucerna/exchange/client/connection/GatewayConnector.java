@@ -307,13 +307,10 @@ public final class GatewayConnector implements LinkListener {
         }
     }
 
-    /**
-     * A gateway that greets other sessions is busy and not silent, and further handshakes would add to a login storm. After a
-     * timeout it may be full instead, and greet only the sessions that replace closed ones.
-     */
+    /** A gateway that greets other sessions is busy and not silent, and further handshakes would add to a login storm. */
     private void startParallelAttemptIfDue(long nowMs) {
         Long lastHelloMs = context.lastHelloMsByAddress.get(getAddress(orderIndex));
-        if (timeoutCount == 0 && lastHelloMs != null && nowMs - lastHelloMs < getParallelDelayMs()) {
+        if (lastHelloMs != null && nowMs - lastHelloMs < getParallelDelayMs()) {
             return;
         }
         int index = parallelAttempts.pollDueIndex(
