@@ -83,7 +83,8 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     private final ReplicaLinks links;
     private final RaftNode raft;
     private final TermProbes probes;
-    private final RecordApplier applier;
+    private final LeaderPreference preference;
+private final RecordApplier applier;
     private @Nullable Proposal proposal;
     private long proposedIndex;
     private long nextTransferNs = System.nanoTime();
@@ -111,6 +112,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         raft = new RaftCore(
                 config, log, links, this, BootClock.INSTANCE, SystemEpochClock.INSTANCE, new SecureRandom());
         probes = new TermProbes(config, raft, links);
+preference = new LeaderPreference(replicaId, System.nanoTime());
         applier = new RecordApplier(
                 raft,
                 log,
@@ -211,10 +213,9 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         probes.setPriority(replicaId, applier.isHealthy() ? contactTimesNs.size() : TermProbes.UNELECTABLE);
         leaderTerm = applier.getVerifiedIndex() >= raft.getTermStartIndex() ? raft.getTerm() : Replication.NO_TERM;
         isReady = applier.isHealthy() && raft.isRecovered() && raft.hasLiveLeader() && applier.getVerifiedIndex() > 0;
-        if (proposal != null) {
-            advanceProposal(proposal);
-        } else {
-            transferToPreferredLeader();
+        long nowNs = System.nanoTime();
+preference.samplePriorities(probes::getPriority, nowNs);
+if (proposal != null) { advanceProposal(proposal); } else { transferToPreferredLeader(nowNs);
         }
         probes.sendProbes(leaderTerm);
         workCount += raft.poll();
@@ -244,18 +245,14 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         }
     }
 
-    /** The leader needs the operators' receipts. The first replica wins a tie, because earlier releases know only its address. */
-    private void transferToPreferredLeader() {
-        if (leaderTerm == Replication.NO_TERM || System.nanoTime() - nextTransferNs < 0) {
+    private void transferToPreferredLeader(long nowNs) { if (leaderTerm == Replication.NO_TERM || nowNs - nextTransferNs < 0) {
             return;
         }
         for (int peerId = 0; peerId < RegistryReplicas.REPLICATED_COUNT; peerId++) {
-            int minPriority = probes.getPriority(replicaId) + (peerId == 0 ? 0 : 1);
-            if (peerId != replicaId
-                    && probes.getPriority(peerId) >= Math.max(0, minPriority)
+            if (preference.isPreferred(peerId, nowNs)
                     && raft.isSyncingVoter(peerId)
                     && raft.getMatchIndex(peerId) == raft.getLastIndex()) {
-                nextTransferNs = System.nanoTime() + TRANSFER_INTERVAL_NS;
+                nextTransferNs = nowNs + TRANSFER_INTERVAL_NS;
                 raft.transferLeadership(peerId, "handed over to a preferred replica");
                 return;
             }
