@@ -79,8 +79,7 @@ public final class ManifestFile {
         return new DeploymentManifest(
                 Deployment.FORMAT_VERSION,
                 deployment.exchange().exchangeId(),
-                List.of(),
-                "",
+                List.of(), 0, "",
                 List.of(),
                 List.of(),
                 List.of(),

@@ -178,7 +178,10 @@ final class OperatorReporter {
             alarms.add("Recovery ended without a server that was declared lost; a rollback could be undetected.");
         }
         if (!replica.getControlEntries().isRetired()) {
-            recoveryAlarms.addAlarms(alarms);
+            if (consensus.peerProtocol.isMembershipOutdated()) {
+alarms.add("A peer has a later manifest.toml, with other servers. After a start, this operator votes only once its host has the current bundle.");
+}
+recoveryAlarms.addAlarms(alarms);
             consensus.stateMonitor.addAlarms(alarms);
             consensus.sequencer.getStateMemory().addAlarms(alarms);
             consensus.witnesses.addAlarms(alarms, clock.nanoTime());

@@ -39,7 +39,8 @@ final class PeerProtocol implements OperatorLink.Handler {
     private final PeerStatusEncoder peerStatusEncoder = new PeerStatusEncoder();
     private final ProbeReplyEncoder probeEncoder = new ProbeReplyEncoder();
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
-    private long lastStatusNs;
+    private long maxPeerMembershipVersion;
+private long lastStatusNs;
     private boolean hasSentSteadyTime;
 
     PeerProtocol(OperatorSpec spec, ConsensusParts parts) {
@@ -47,7 +48,10 @@ final class PeerProtocol implements OperatorLink.Handler {
         this.parts = parts;
     }
 
-    void sendStatusIfDue(long nowNs) {
+    /** A status is the first frame of a link, so this covers every peer whose answer can end a recovery. */
+boolean isMembershipOutdated() { return maxPeerMembershipVersion > parts.orderPort.getAppliedGateways().membershipVersion(); }
+
+void sendStatusIfDue(long nowNs) {
         // A new steady time goes out with the first batch, so that it outlives this leader.
         boolean hasSteadyTime = parts.logClock.hasSteadyTime();
         if (hasSteadyTime == hasSentSteadyTime
@@ -94,6 +98,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .baseLogIndex(parts.log.getBaseIndex())
                 .unusableMask(getUnusableMask())
                 .isRegistryReached(FrameWriter.toFlag(health.isRegistryReached()))
+.membershipVersion(parts.orderPort.getOfferedMembershipVersion())
                 .reachedShardCount(health.reachedShardCount())
                 .serviceDelayNs(health.serviceDelayNs())
                 .failedDelayNs(health.failedDelayNs())
@@ -146,8 +151,8 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
-        recordPeerTime(peerId, status);
-        parts.witnesses.recordPeerEntries(peerId, status);
+        maxPeerMembershipVersion = Math.max(maxPeerMembershipVersion, status.membershipVersion());
+recordPeerTime(peerId, status); parts.witnesses.recordPeerEntries(peerId, status);
         parts.standbys.getArchivePin().mergeWatermark(WatermarkFields.decodeWatermark(status));
         parts.restorer.getPeerLogs().recordStatus(peerId, status, parts.clock.nanoTime());
         // An earlier release sends no hasState.

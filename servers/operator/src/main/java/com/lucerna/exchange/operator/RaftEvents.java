@@ -55,8 +55,9 @@ final class RaftEvents implements RaftListener {
         return parts.orderPort.getWitnessSet().listMissingShards(answeredIds);
     }
 
-    @Override
-    public void onRecovered(boolean isUnconfirmed) {
+    @Override public boolean isMembershipOutdated() { return parts.peerProtocol.isMembershipOutdated(); }
+
+@Override public void onRecovered(boolean isUnconfirmed) {
         isRecoveryUnconfirmed = isUnconfirmed;
         if (isUnconfirmed) {
             LOG.warn("Recovered without a server that was declared lost; a rollback of this disk could be undetected");

@@ -11,8 +11,8 @@ public interface ClusterDirectory {
      */
     List<ClusterEndpoints> getClusters();
 
-    /** Returns, without blocking, how many gateways the deployment has ever had, or 0 if that is unknown. */
-    default int getGatewayIdCount() {
+    /** Returns, without blocking, the membership version of the manifest. */
+    default long getMembershipVersion() {
         return 0;
     }
 }

@@ -76,8 +76,7 @@ final class RegistryClusterDirectory implements ClusterDirectory {
     }
 
     @Override
-    public int getGatewayIdCount() {
-        return getManifest().gateways().size();
+    public long getMembershipVersion() { return getManifest().membershipVersion();
     }
 
     void refresh() {

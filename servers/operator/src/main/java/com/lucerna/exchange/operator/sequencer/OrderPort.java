@@ -132,7 +132,10 @@ public final class OrderPort extends FrameListener {
         return appliedGateways;
     }
 
-    private void applyOfferedGateways() {
+    /** Returns that of the latest manifest, which may await its application. */
+public long getOfferedMembershipVersion() { return offeredGateways.membershipVersion(); }
+
+private void applyOfferedGateways() {
         GatewaySet offered = offeredGateways;
         if (offered.manifestVersion() != appliedGateways.manifestVersion()) {
             LOG.info("Applying manifest version={} with shardIds={}", offered.manifestVersion(), offered.shardIds());
@@ -485,8 +488,8 @@ public final class OrderPort extends FrameListener {
                 reply.releasedTerm(),
                 reply.releasedLogIndex(),
                 (reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0)
-                        // Otherwise this operator's manifest lacks a gateway that may have released later entries.
-                        && reply.gatewayIdCount() <= appliedGateways.idCount());
+                        // Otherwise this operator's manifest may lack a gateway that has released later entries.
+                        && reply.membershipVersion() <= appliedGateways.membershipVersion());
         if (!witnesses.getExcludedGateways().contains(shard.getGatewayIndex())) {
             witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex());
         }

@@ -9,21 +9,20 @@ import java.util.stream.IntStream;
 /**
  * The gateways of one version of the manifest.
  *
- * @param idCount the number of gateways that the deployment has ever had
+ * @param membershipVersion that of {@link DeploymentManifest}
  * @param shardIds the shards of those that are not removed, in ascending order
  */
-public record GatewaySet(long manifestVersion, int idCount, List<Integer> shardIds) {
+public record GatewaySet(long manifestVersion, long membershipVersion, List<Integer> shardIds) {
     public static final String REMOVABLE_GAUGE = "lucerna_gateway_is_removable";
 
     public static GatewaySet fromManifest(DeploymentManifest manifest) {
-        return selectGateways(manifest.getVersion(), manifest.gateways(), manifest.removedGatewayIds());
+        return selectGateways(manifest.getVersion(), manifest.membershipVersion(), manifest.gateways(), manifest.removedGatewayIds());
     }
 
     public static GatewaySet selectGateways(
-            long manifestVersion, List<ExchangeConfig.GatewayConfig> gateways, List<Integer> removedIds) {
+            long manifestVersion, long membershipVersion, List<ExchangeConfig.GatewayConfig> gateways, List<Integer> removedIds) {
         return new GatewaySet(
-                manifestVersion,
-                gateways.size(),
+                manifestVersion, membershipVersion,
                 IntStream.range(0, gateways.size())
                         .filter(id -> !removedIds.contains(id))
                         .flatMap(id -> IntStream.range(0, gateways.get(id).shardCount())

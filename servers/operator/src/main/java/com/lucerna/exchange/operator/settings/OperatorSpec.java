@@ -61,7 +61,7 @@ public record OperatorSpec(
 
     /** Returns the gateways that apply until the operator is given those of a manifest. */
     public GatewaySet getInitialGateways() {
-        return GatewaySet.selectGateways(0, exchange.gateways(), List.of());
+        return GatewaySet.selectGateways(0, 0, exchange.gateways(), List.of());
     }
 
     public List<Integer> listShardIds() {

@@ -47,6 +47,9 @@ public final class Simulation {
     /** The clusters that are not shut down, the active one among them. */
     private final List<SimulatedCluster> liveClusters = new ArrayList<>();
 
+    /** Of the manifest that the gateways have. */
+    long gatewayMembershipVersion;
+
     private List<ClusterEndpoints> endpoints = List.of();
     private SimulatedCluster activeCluster;
     private int committedUpgradeCount;
@@ -73,8 +76,7 @@ public final class Simulation {
             }
 
             @Override
-            public int getGatewayIdCount() {
-                return shape.shardCounts().size();
+            public long getMembershipVersion() { return gatewayMembershipVersion;
             }
         };
         for (int index = 0; index < shape.shardCounts().size(); index++) {

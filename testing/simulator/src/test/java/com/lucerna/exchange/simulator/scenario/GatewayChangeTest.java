@@ -1,5 +1,8 @@
 package com.lucerna.exchange.simulator.scenario;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.operator.settings.GatewaySet;
@@ -20,9 +23,7 @@ class GatewayChangeTest {
         });
     }
 
-    private static GatewaySet selectGateways(Simulation simulation, long version, int idCount, Integer... removedIds) {
-        return GatewaySet.selectGateways(
-                version,
+    private static GatewaySet selectGateways(Simulation simulation, long version, int idCount, Integer... removedIds) { return GatewaySet.selectGateways( version, version,
                 simulation.environment.identity().getConfig().gateways().subList(0, idCount),
                 List.of(removedIds));
     }
@@ -31,7 +32,9 @@ class GatewayChangeTest {
     @Test
     void operatorsWithAnOldManifestDoNotRecoverWithoutAnAddedGateway() {
         assertPasses(2, simulation -> {
-            Runnable startOld = simulation.gateways.getFirst().kill();
+            simulation.gatewayMembershipVersion = 2;
+simulation.getActiveCluster().getOperators().forEach(operator -> operator.setGateways(selectGateways(simulation, 2, 2)));
+Runnable startOld = simulation.gateways.getFirst().kill();
             simulation.waitUntilHealthy();
             OperatorServer holder = Scripts.getLeader(simulation);
             List<OperatorServer> followers = Scripts.listFollowers(simulation);
@@ -58,7 +61,28 @@ class GatewayChangeTest {
         });
     }
 
-    /** A gateway that is down may hold an old record, which would count for more among fewer gateways. */
+    /** Its manifest may lack the move of a peer, whose old host would give it a second majority. */
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void operatorWithAnOldManifestDoesNotVoteUntilItHasTheCurrentOne(boolean isPowerLoss) {
+assertPasses(2, simulation -> {
+List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+operators.forEach(operator -> operator.setGateways(selectGateways(simulation, 2, 2)));
+OperatorServer outdated = Scripts.listFollowers(simulation).getFirst();
+List<Runnable> restarts = (isPowerLoss ? operators : List.of(outdated)).stream().map(OperatorServer::cutPower).toList();
+outdated.setGateways(selectGateways(simulation, 1, 2));
+restarts.forEach(Runnable::run);
+simulation.runForMs(4_000);
+
+assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
+assertThat(outdated.matchesReport(report -> !report.hasRecovered() && report.alarms().stream().anyMatch(alarm -> alarm.contains("current bundle")))).isTrue();
+
+outdated.setGateways(selectGateways(simulation, 2, 2));
+simulation.waitUntil("the operator to vote", () -> outdated.matchesReport(report -> report.hasRecovered()));
+});
+}
+
+/** A gateway that is down may hold an old record, which would count for more among fewer gateways. */
     @Test
     void gatewayIsRemovableOnlyOnceEveryOtherHasItsExclusion() {
         assertPasses(4, simulation -> {

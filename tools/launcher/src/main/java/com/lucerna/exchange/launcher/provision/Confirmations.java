@@ -21,16 +21,20 @@ import java.util.stream.IntStream;
 /** Reads which version of the manifest the running servers have applied, and waits for them. */
 record Confirmations(LocalCluster cluster, Duration timeout, Consumer<String> progress) {
     /**
-     * Returns the servers that must apply a change of {@code changedNodes} before it takes effect: all operators, and the other gateways or
-     * replicas if one of those changes. One that lacked it could form a quorum with the old server, or recover without the new one.
+     * Returns the servers that must apply a change of {@code changedNodes} before it takes effect: all operators, the gateways if an
+     * operator or a gateway changes, and the replicas if one of those does. One that lacked it could form a quorum with the old server, or recover without the new one.
      */
     List<Node> listConfirmers(Collection<Node> changedNodes) {
         List<String> suspendedNames = cluster.getDeployment().loadManifest().suspendedNodes();
-        return cluster.listNodes().stream()
+        List<Node.Kind> changedKinds = changedNodes.stream().map(Node::kind).toList();
+return cluster.listNodes().stream()
                 .filter(node -> !changedNodes.contains(node) && !suspendedNames.contains(node.getName()))
-                .filter(node -> node.kind() == Node.Kind.OPERATOR
-                        || (node.kind() != Node.Kind.ARCHIVE
-                                && changedNodes.stream().anyMatch(changed -> changed.kind() == node.kind())))
+                .filter(node -> switch (node.kind()) {
+case OPERATOR -> true;
+case GATEWAY -> changedKinds.contains(Node.Kind.OPERATOR) || changedKinds.contains(Node.Kind.GATEWAY);
+case REGISTRY -> changedKinds.contains(Node.Kind.REGISTRY);
+case ARCHIVE -> false;
+})
                 .toList();
     }
 

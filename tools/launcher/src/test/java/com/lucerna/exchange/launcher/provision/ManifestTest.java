@@ -94,7 +94,8 @@ class ManifestTest {
         X509Certificate expectedCertificate = readCertificate();
         moveOperator("127.0.0.9");
 
-        DeploymentManifest manifest = deployment.loadManifest();
+DeploymentManifest manifest = deployment.loadManifest();
+assertThat(manifest.membershipVersion()).isEqualTo(1);
         assertThat(manifest.forwardHost("127.0.0.1", port)).isEqualTo("127.0.0.9");
         assertThat(manifest.forwardHost("127.0.0.8", port)).isEqualTo("127.0.0.9");
         assertThat(manifest.forwardHost("127.0.0.1", port - 1)).isEqualTo("127.0.0.1");
@@ -130,7 +131,7 @@ class ManifestTest {
         Provisioner provisioner = Provisioner.createProvisioner(null);
 
         assertThatThrownBy(() -> changes.moveNodes(Map.of(OPERATOR, "127.0.0.9"), provisioner))
-                .hasMessageContaining("operator-1-0, operator-1-1.");
+                .hasMessageContaining("operator-1-0, operator-1-1, gateway-0, gateway-1, gateway-2, gateway-3.");
         assertThatThrownBy(() -> changes.addGateways(List.of("127.0.0.9"), 1, provisioner))
                 .hasMessageContaining("operator-1-2, gateway-0");
         assertThatThrownBy(() -> changes.removeGateways(List.of(Node.ofGateway(0), Node.ofGateway(1))))
