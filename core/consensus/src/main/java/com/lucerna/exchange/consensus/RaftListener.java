@@ -20,10 +20,12 @@ public interface RaftListener {
     }
 
     /** Returns whether this node may accept a peer that has been replaced, with which it could form a second majority. No recovery ends meanwhile. */
-default boolean isMembershipOutdated() { return false; }
+    default boolean isMembershipOutdated() {
+        return false;
+    }
 
-/**
- * Reports the end of recovery. {@code isUnconfirmed} means that it did without a server that was declared lost, so a
+    /**
+     * Reports the end of recovery. {@code isUnconfirmed} means that it did without a server that was declared lost, so a
      * rollback of this disk could have gone undetected; raise an alarm.
      */
     default void onRecovered(boolean isUnconfirmed) {}

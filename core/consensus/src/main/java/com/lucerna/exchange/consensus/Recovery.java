@@ -213,7 +213,8 @@ final class Recovery {
         }
     }
 
-    private void advancePhase() { if (!state.isMajority(answeredMask) || state.listener.isMembershipOutdated()) {
+    private void advancePhase() {
+        if (!state.isMajority(answeredMask) || state.listener.isMembershipOutdated()) {
             return;
         }
         if (phase == RecoveryState.REJOINING) {
@@ -261,7 +262,10 @@ final class Recovery {
     }
 
     /** Ends the rejoin path. An earlier incarnation may have voted in this term, so the vote counts as used. */
-    void onRejoinGranted(int leaderId) { if (state.listener.isMembershipOutdated()) { return; }
+    void onRejoinGranted(int leaderId) {
+        if (state.listener.isMembershipOutdated()) {
+            return;
+        }
         state.useVote(leaderId);
         if (!isIntact) {
             isIntact = true;

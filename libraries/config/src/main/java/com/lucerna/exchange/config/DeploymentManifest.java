@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
  * first addresses are in the cluster files, because the operators approve those.
  *
  * @param versions one number for each change that has led to this manifest, the newest first
-  * @param membershipVersion the number of changes that have suspended a server; every operator has confirmed all that are finished
+ * @param membershipVersion the number of changes that have suspended a server; every operator has confirmed all that are finished
  * @param preferredSite the site in which an operator should lead, or empty
  * @param removedGatewayIds indexes into {@code gateways}; an id is never used again
  * @param suspendedNodes the servers that may not start, because a change of theirs awaits other servers
@@ -21,7 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
 public record DeploymentManifest(
         int formatVersion,
         String exchangeId,
-        List<Long> versions, long membershipVersion, String preferredSite,
+        List<Long> versions,
+        long membershipVersion,
+        String preferredSite,
         List<Integer> removedGatewayIds,
         List<String> suspendedNodes,
         List<String> revokedCertificates,

@@ -36,7 +36,9 @@ public final class ManifestDraft {
         return new DeploymentManifest(
                 source.formatVersion(),
                 source.exchangeId(),
-                versions, source.membershipVersion() + (source.suspendedNodes().containsAll(suspendedNodes) ? 0 : 1), preferredSite,
+                versions,
+                source.membershipVersion() + (source.suspendedNodes().containsAll(suspendedNodes) ? 0 : 1),
+                preferredSite,
                 List.copyOf(removedGatewayIds),
                 List.copyOf(suspendedNodes),
                 List.copyOf(revokedCertificates),

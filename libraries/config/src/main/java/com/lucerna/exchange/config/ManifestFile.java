@@ -79,7 +79,9 @@ public final class ManifestFile {
         return new DeploymentManifest(
                 Deployment.FORMAT_VERSION,
                 deployment.exchange().exchangeId(),
-                List.of(), 0, "",
+                List.of(),
+                0,
+                "",
                 List.of(),
                 List.of(),
                 List.of(),

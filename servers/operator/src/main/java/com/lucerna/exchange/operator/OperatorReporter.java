@@ -179,9 +179,10 @@ final class OperatorReporter {
         }
         if (!replica.getControlEntries().isRetired()) {
             if (consensus.peerProtocol.isMembershipOutdated()) {
-alarms.add("A peer has a later manifest.toml, with other servers. After a start, this operator votes only once its host has the current bundle.");
-}
-recoveryAlarms.addAlarms(alarms);
+                alarms.add(
+                        "A peer has a later manifest.toml, with other servers. After a start, this operator votes only once its host has the current bundle.");
+            }
+            recoveryAlarms.addAlarms(alarms);
             consensus.stateMonitor.addAlarms(alarms);
             consensus.sequencer.getStateMemory().addAlarms(alarms);
             consensus.witnesses.addAlarms(alarms, clock.nanoTime());

@@ -40,7 +40,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     private final ProbeReplyEncoder probeEncoder = new ProbeReplyEncoder();
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private long maxPeerMembershipVersion;
-private long lastStatusNs;
+    private long lastStatusNs;
     private boolean hasSentSteadyTime;
 
     PeerProtocol(OperatorSpec spec, ConsensusParts parts) {
@@ -49,9 +49,11 @@ private long lastStatusNs;
     }
 
     /** A status is the first frame of a link, so this covers every peer whose answer can end a recovery. */
-boolean isMembershipOutdated() { return maxPeerMembershipVersion > parts.orderPort.getAppliedGateways().membershipVersion(); }
+    boolean isMembershipOutdated() {
+        return maxPeerMembershipVersion > parts.orderPort.getAppliedGateways().membershipVersion();
+    }
 
-void sendStatusIfDue(long nowNs) {
+    void sendStatusIfDue(long nowNs) {
         // A new steady time goes out with the first batch, so that it outlives this leader.
         boolean hasSteadyTime = parts.logClock.hasSteadyTime();
         if (hasSteadyTime == hasSentSteadyTime
@@ -98,7 +100,7 @@ void sendStatusIfDue(long nowNs) {
                 .baseLogIndex(parts.log.getBaseIndex())
                 .unusableMask(getUnusableMask())
                 .isRegistryReached(FrameWriter.toFlag(health.isRegistryReached()))
-.membershipVersion(parts.orderPort.getOfferedMembershipVersion())
+                .membershipVersion(parts.orderPort.getOfferedMembershipVersion())
                 .reachedShardCount(health.reachedShardCount())
                 .serviceDelayNs(health.serviceDelayNs())
                 .failedDelayNs(health.failedDelayNs())
@@ -152,7 +154,8 @@ void sendStatusIfDue(long nowNs) {
 
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         maxPeerMembershipVersion = Math.max(maxPeerMembershipVersion, status.membershipVersion());
-recordPeerTime(peerId, status); parts.witnesses.recordPeerEntries(peerId, status);
+        recordPeerTime(peerId, status);
+        parts.witnesses.recordPeerEntries(peerId, status);
         parts.standbys.getArchivePin().mergeWatermark(WatermarkFields.decodeWatermark(status));
         parts.restorer.getPeerLogs().recordStatus(peerId, status, parts.clock.nanoTime());
         // An earlier release sends no hasState.

@@ -55,9 +55,13 @@ final class RaftEvents implements RaftListener {
         return parts.orderPort.getWitnessSet().listMissingShards(answeredIds);
     }
 
-    @Override public boolean isMembershipOutdated() { return parts.peerProtocol.isMembershipOutdated(); }
+    @Override
+    public boolean isMembershipOutdated() {
+        return parts.peerProtocol.isMembershipOutdated();
+    }
 
-@Override public void onRecovered(boolean isUnconfirmed) {
+    @Override
+    public void onRecovered(boolean isUnconfirmed) {
         isRecoveryUnconfirmed = isUnconfirmed;
         if (isUnconfirmed) {
             LOG.warn("Recovered without a server that was declared lost; a rollback of this disk could be undetected");

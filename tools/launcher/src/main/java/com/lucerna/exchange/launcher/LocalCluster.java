@@ -68,9 +68,12 @@ public final class LocalCluster implements AutoCloseable {
         launchers.put(node, launcher);
     }
 
-    /** Starts the servers that are not running, and waits until every gateway accepts logins. */
+    /** Starts the servers that are neither running nor suspended, and waits until every gateway accepts logins. */
     public LocalCluster start() {
-        List<Node> nodes = listLocalNodes();
+        List<String> suspendedNames = deployment.loadManifest().suspendedNodes();
+        List<Node> nodes = listLocalNodes().stream()
+                .filter(node -> !suspendedNames.contains(node.getName()))
+                .toList();
         killRetiredOperators();
         checkNoUnmanagedServer(nodes);
         nodes.forEach(this::startNode);

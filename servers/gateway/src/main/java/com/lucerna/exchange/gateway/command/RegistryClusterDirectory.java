@@ -76,7 +76,8 @@ final class RegistryClusterDirectory implements ClusterDirectory {
     }
 
     @Override
-    public long getMembershipVersion() { return getManifest().membershipVersion();
+    public long getMembershipVersion() {
+        return getManifest().membershipVersion();
     }
 
     void refresh() {

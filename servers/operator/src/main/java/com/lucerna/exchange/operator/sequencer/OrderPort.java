@@ -133,9 +133,11 @@ public final class OrderPort extends FrameListener {
     }
 
     /** Returns that of the latest manifest, which may await its application. */
-public long getOfferedMembershipVersion() { return offeredGateways.membershipVersion(); }
+    public long getOfferedMembershipVersion() {
+        return offeredGateways.membershipVersion();
+    }
 
-private void applyOfferedGateways() {
+    private void applyOfferedGateways() {
         GatewaySet offered = offeredGateways;
         if (offered.manifestVersion() != appliedGateways.manifestVersion()) {
             LOG.info("Applying manifest version={} with shardIds={}", offered.manifestVersion(), offered.shardIds());

@@ -16,13 +16,18 @@ public record GatewaySet(long manifestVersion, long membershipVersion, List<Inte
     public static final String REMOVABLE_GAUGE = "lucerna_gateway_is_removable";
 
     public static GatewaySet fromManifest(DeploymentManifest manifest) {
-        return selectGateways(manifest.getVersion(), manifest.membershipVersion(), manifest.gateways(), manifest.removedGatewayIds());
+        return selectGateways(
+                manifest.getVersion(), manifest.membershipVersion(), manifest.gateways(), manifest.removedGatewayIds());
     }
 
     public static GatewaySet selectGateways(
-            long manifestVersion, long membershipVersion, List<ExchangeConfig.GatewayConfig> gateways, List<Integer> removedIds) {
+            long manifestVersion,
+            long membershipVersion,
+            List<ExchangeConfig.GatewayConfig> gateways,
+            List<Integer> removedIds) {
         return new GatewaySet(
-                manifestVersion, membershipVersion,
+                manifestVersion,
+                membershipVersion,
                 IntStream.range(0, gateways.size())
                         .filter(id -> !removedIds.contains(id))
                         .flatMap(id -> IntStream.range(0, gateways.get(id).shardCount())

@@ -84,7 +84,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     private final RaftNode raft;
     private final TermProbes probes;
     private final LeaderPreference preference;
-private final RecordApplier applier;
+    private final RecordApplier applier;
     private @Nullable Proposal proposal;
     private long proposedIndex;
     private long nextTransferNs = System.nanoTime();
@@ -112,7 +112,7 @@ private final RecordApplier applier;
         raft = new RaftCore(
                 config, log, links, this, BootClock.INSTANCE, SystemEpochClock.INSTANCE, new SecureRandom());
         probes = new TermProbes(config, raft, links);
-preference = new LeaderPreference(replicaId, System.nanoTime());
+        preference = new LeaderPreference(replicaId, System.nanoTime());
         applier = new RecordApplier(
                 raft,
                 log,
@@ -214,8 +214,11 @@ preference = new LeaderPreference(replicaId, System.nanoTime());
         leaderTerm = applier.getVerifiedIndex() >= raft.getTermStartIndex() ? raft.getTerm() : Replication.NO_TERM;
         isReady = applier.isHealthy() && raft.isRecovered() && raft.hasLiveLeader() && applier.getVerifiedIndex() > 0;
         long nowNs = System.nanoTime();
-preference.samplePriorities(probes::getPriority, nowNs);
-if (proposal != null) { advanceProposal(proposal); } else { transferToPreferredLeader(nowNs);
+        preference.samplePriorities(probes::getPriority, nowNs);
+        if (proposal != null) {
+            advanceProposal(proposal);
+        } else {
+            transferToPreferredLeader(nowNs);
         }
         probes.sendProbes(leaderTerm);
         workCount += raft.poll();
@@ -245,7 +248,8 @@ if (proposal != null) { advanceProposal(proposal); } else { transferToPreferredL
         }
     }
 
-    private void transferToPreferredLeader(long nowNs) { if (leaderTerm == Replication.NO_TERM || nowNs - nextTransferNs < 0) {
+    private void transferToPreferredLeader(long nowNs) {
+        if (leaderTerm == Replication.NO_TERM || nowNs - nextTransferNs < 0) {
             return;
         }
         for (int peerId = 0; peerId < RegistryReplicas.REPLICATED_COUNT; peerId++) {

@@ -13,7 +13,10 @@ class LeaderPreferenceTest {
     private List<Integer> listPreferredIds(long timeMs, int... priorities) {
         long nowNs = TimeUnit.MILLISECONDS.toNanos(timeMs);
         preference.samplePriorities(id -> priorities[id], nowNs);
-        return IntStream.range(0, priorities.length).filter(id -> preference.isPreferred(id, nowNs)).boxed().toList();
+        return IntStream.range(0, priorities.length)
+                .filter(id -> preference.isPreferred(id, nowNs))
+                .boxed()
+                .toList();
     }
 
     @Test

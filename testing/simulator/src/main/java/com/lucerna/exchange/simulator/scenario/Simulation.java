@@ -76,7 +76,8 @@ public final class Simulation {
             }
 
             @Override
-            public long getMembershipVersion() { return gatewayMembershipVersion;
+            public long getMembershipVersion() {
+                return gatewayMembershipVersion;
             }
         };
         for (int index = 0; index < shape.shardCounts().size(); index++) {

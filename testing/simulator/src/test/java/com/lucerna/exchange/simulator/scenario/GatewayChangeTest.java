@@ -1,8 +1,5 @@
 package com.lucerna.exchange.simulator.scenario;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.operator.settings.GatewaySet;
@@ -12,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of the manifest's gateways, with rolled-back disks and stale records. */
 class GatewayChangeTest {
@@ -23,7 +22,10 @@ class GatewayChangeTest {
         });
     }
 
-    private static GatewaySet selectGateways(Simulation simulation, long version, int idCount, Integer... removedIds) { return GatewaySet.selectGateways( version, version,
+    private static GatewaySet selectGateways(Simulation simulation, long version, int idCount, Integer... removedIds) {
+        return GatewaySet.selectGateways(
+                version,
+                version,
                 simulation.environment.identity().getConfig().gateways().subList(0, idCount),
                 List.of(removedIds));
     }
@@ -33,8 +35,11 @@ class GatewayChangeTest {
     void operatorsWithAnOldManifestDoNotRecoverWithoutAnAddedGateway() {
         assertPasses(2, simulation -> {
             simulation.gatewayMembershipVersion = 2;
-simulation.getActiveCluster().getOperators().forEach(operator -> operator.setGateways(selectGateways(simulation, 2, 2)));
-Runnable startOld = simulation.gateways.getFirst().kill();
+            simulation
+                    .getActiveCluster()
+                    .getOperators()
+                    .forEach(operator -> operator.setGateways(selectGateways(simulation, 2, 2)));
+            Runnable startOld = simulation.gateways.getFirst().kill();
             simulation.waitUntilHealthy();
             OperatorServer holder = Scripts.getLeader(simulation);
             List<OperatorServer> followers = Scripts.listFollowers(simulation);
@@ -62,27 +67,30 @@ Runnable startOld = simulation.gateways.getFirst().kill();
     }
 
     /** Its manifest may lack the move of a peer, whose old host would give it a second majority. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void operatorWithAnOldManifestDoesNotVoteUntilItHasTheCurrentOne(boolean isPowerLoss) {
-assertPasses(2, simulation -> {
-List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
-operators.forEach(operator -> operator.setGateways(selectGateways(simulation, 2, 2)));
-OperatorServer outdated = Scripts.listFollowers(simulation).getFirst();
-List<Runnable> restarts = (isPowerLoss ? operators : List.of(outdated)).stream().map(OperatorServer::cutPower).toList();
-outdated.setGateways(selectGateways(simulation, 1, 2));
-restarts.forEach(Runnable::run);
-simulation.runForMs(4_000);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void operatorWithAnOldManifestDoesNotVoteUntilItHasTheCurrentOne(boolean isPowerLoss) {
+        assertPasses(2, simulation -> {
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            operators.forEach(operator -> operator.setGateways(selectGateways(simulation, 2, 2)));
+            OperatorServer outdated = Scripts.listFollowers(simulation).getFirst();
+            List<Runnable> restarts = (isPowerLoss ? operators : List.of(outdated))
+                    .stream().map(OperatorServer::cutPower).toList();
+            outdated.setGateways(selectGateways(simulation, 1, 2));
+            restarts.forEach(Runnable::run);
+            simulation.runForMs(4_000);
 
-assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
-assertThat(outdated.matchesReport(report -> !report.hasRecovered() && report.alarms().stream().anyMatch(alarm -> alarm.contains("current bundle")))).isTrue();
+            assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
+            assertThat(outdated.matchesReport(report -> !report.hasRecovered()
+                            && report.alarms().stream().anyMatch(alarm -> alarm.contains("current bundle"))))
+                    .isTrue();
 
-outdated.setGateways(selectGateways(simulation, 2, 2));
-simulation.waitUntil("the operator to vote", () -> outdated.matchesReport(report -> report.hasRecovered()));
-});
-}
+            outdated.setGateways(selectGateways(simulation, 2, 2));
+            simulation.waitUntil("the operator to vote", () -> outdated.matchesReport(report -> report.hasRecovered()));
+        });
+    }
 
-/** A gateway that is down may hold an old record, which would count for more among fewer gateways. */
+    /** A gateway that is down may hold an old record, which would count for more among fewer gateways. */
     @Test
     void gatewayIsRemovableOnlyOnceEveryOtherHasItsExclusion() {
         assertPasses(4, simulation -> {

@@ -41,6 +41,13 @@ import tools.jackson.databind.node.ObjectNode;
             ClusterCommand.Down.class
         })
 public final class ClusterCommand implements Subcommand {
+    private static void printPendingChanges(LocalCluster cluster) {
+        for (String name : cluster.getDeployment().loadManifest().suspendedNodes()) {
+            System.out.println("Pending: " + name
+                    + " is suspended until its 'lucerna cluster' command has ended. Repeat one that was interrupted.");
+        }
+    }
+
     @Command(
             name = "up",
             description =
@@ -56,6 +63,7 @@ public final class ClusterCommand implements Subcommand {
             }
             LocalCluster cluster = new LocalCluster(deploymentOption.loadDeployment(), true).start();
             ClusterReport.collect(cluster, StatusClient.COMMAND_TIMEOUT).print(System.out);
+            printPendingChanges(cluster);
         }
     }
 
@@ -82,13 +90,7 @@ public final class ClusterCommand implements Subcommand {
                 report.print(System.out);
                 status.alarms()
                         .forEach(alarm -> System.out.println("Alarm: " + alarm.source() + ": " + alarm.message()));
-                cluster.getDeployment()
-                        .loadManifest()
-                        .suspendedNodes()
-                        .forEach(
-                                name -> System.out.println(
-                                        "Pending: " + name
-                                                + " is suspended until its 'lucerna cluster' command has ended. Repeat one that was interrupted."));
+                printPendingChanges(cluster);
                 System.out.println("Trading: " + status.trading().state() + ". "
                         + status.trading().reason());
             }

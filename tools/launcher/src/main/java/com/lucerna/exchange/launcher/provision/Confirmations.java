@@ -27,14 +27,15 @@ record Confirmations(LocalCluster cluster, Duration timeout, Consumer<String> pr
     List<Node> listConfirmers(Collection<Node> changedNodes) {
         List<String> suspendedNames = cluster.getDeployment().loadManifest().suspendedNodes();
         List<Node.Kind> changedKinds = changedNodes.stream().map(Node::kind).toList();
-return cluster.listNodes().stream()
+        return cluster.listNodes().stream()
                 .filter(node -> !changedNodes.contains(node) && !suspendedNames.contains(node.getName()))
                 .filter(node -> switch (node.kind()) {
-case OPERATOR -> true;
-case GATEWAY -> changedKinds.contains(Node.Kind.OPERATOR) || changedKinds.contains(Node.Kind.GATEWAY);
-case REGISTRY -> changedKinds.contains(Node.Kind.REGISTRY);
-case ARCHIVE -> false;
-})
+                    case OPERATOR -> true;
+                    case GATEWAY ->
+                        changedKinds.contains(Node.Kind.OPERATOR) || changedKinds.contains(Node.Kind.GATEWAY);
+                    case REGISTRY -> changedKinds.contains(Node.Kind.REGISTRY);
+                    case ARCHIVE -> false;
+                })
                 .toList();
     }
 

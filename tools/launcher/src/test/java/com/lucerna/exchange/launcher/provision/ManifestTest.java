@@ -94,8 +94,8 @@ class ManifestTest {
         X509Certificate expectedCertificate = readCertificate();
         moveOperator("127.0.0.9");
 
-DeploymentManifest manifest = deployment.loadManifest();
-assertThat(manifest.membershipVersion()).isEqualTo(1);
+        DeploymentManifest manifest = deployment.loadManifest();
+        assertThat(manifest.membershipVersion()).isEqualTo(1);
         assertThat(manifest.forwardHost("127.0.0.1", port)).isEqualTo("127.0.0.9");
         assertThat(manifest.forwardHost("127.0.0.8", port)).isEqualTo("127.0.0.9");
         assertThat(manifest.forwardHost("127.0.0.1", port - 1)).isEqualTo("127.0.0.1");
@@ -137,6 +137,20 @@ assertThat(manifest.membershipVersion()).isEqualTo(1);
         assertThatThrownBy(() -> changes.removeGateways(List.of(Node.ofGateway(0), Node.ofGateway(1))))
                 .hasMessageContaining("at least 3 of 4");
         assertThat(file).hasContent(expectedText);
+    }
+
+    @Test
+    void startsNoSuspendedServer() {
+        try (var cluster = new LocalCluster(deployment, false)) {
+            deployment.updateManifest(
+                    draft -> cluster.listNodes().forEach(node -> draft.suspendedNodes.add(node.getName())));
+
+            cluster.start();
+
+            assertThat(cluster.listNodes())
+                    .isNotEmpty()
+                    .allMatch(node -> cluster.findProcess(node).isEmpty());
+        }
     }
 
     private void moveOperator(String host) {
