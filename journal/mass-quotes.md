@@ -51,19 +51,10 @@ change (median 1.78) and 1.68-2.39 million after it (median 1.93). That cannot r
 
 ## Protection across markets in parallel windows
 
-A parallel engine would run each market's commands on its own thread within a window, with the results of serial execution. A
-group's sums are the only state that its markets share, and they affect a result only when the protection fires. So it fits the scheme
-that certifies an account's margin for a window:
-
-1. A fill appends its notional to the deltas of its account, and the phase that settles accounts adds them up in log order.
-2. Planning certifies a group if its headroom to both limits exceeds what the window can fill. That is at most the notional of the
-   window's orders that can take, and at most that of the group's quotes.
-3. A fill of any other group waits for all earlier commands, and so do a later match against its quotes and its later mass quotes. If
-   the protection fires, the window ends after that command, because removals are pending.
-
-A group's window runs on steady time, which is known before execution. A mass quote names one market and never trades. Its count of
-quotes becomes a delta, and the index of owned orders must be split by shard. A tight limit leaves a group uncertified in most
-windows; nobody has measured how often.
+A group's sums are the only state that its markets share, and they affect a result only when the protection fires. The first design
+ended a [window](parallel-windows.md) after the command that fires it. That needs a rollback, because other workers may have run later
+commands by then. So a window ends before the notional of its orders that can take reaches the smallest headroom of any group, and
+that batch runs serially. One tight limit therefore shortens every window.
 
 ## Wrong guesses
 
@@ -83,8 +74,9 @@ histories, with fill-or-kill orders, liquidations, spared stops and restores. It
 On a running cluster, quotes were right in REST reads, the user stream, the history and a statement, and the freeze and a spared stop
 survived a restart. The SDK of b9a7f895 followed the book and the account, and shows the new reason as `SBE_UNKNOWN`.
 
-A mass quote takes nothing from a batch's step budget. Six accounts removed 393,216 quotes with 3,072 empty ladders at once, which took
-396 ms on a loaded machine, with no refusal. By calculation, 64 KiB of empty ladders can emit about 70 MB in one batch.
+A mass quote took nothing from a batch's step budget. Six accounts removed 393,216 quotes with 3,072 empty ladders at once, which took
+396 ms on a loaded machine, with no refusal. By calculation, 64 KiB of empty ladders could emit about 70 MB in one batch.
+A mass quote that removes over 16 levels now takes them from a budget of 32,768 for each batch, and gets `LIMIT_EXCEEDED` past it.
 
 | Changed test | Verdict |
 | --- | --- |

@@ -51,6 +51,10 @@ final class WindowHistory {
     private final double reduceOnlyProbability;
     private final double quoteProbability;
     private final double settingProbability;
+    private final double triggerProbability;
+    /** Whether every account has a protection limit that a few fills exceed. */
+    private final boolean hasTightProtection;
+
     private final boolean hasStopTerms;
     private final int maxLots;
     private final Map<Integer, Long> marksTicks = new TreeMap<>();
@@ -67,7 +71,9 @@ final class WindowHistory {
         serialProbability = draws.pickOne(0.0, 0.002, 0.01);
         takerProbability = draws.pickOne(0.05, 0.2, 0.5);
         reduceOnlyProbability = draws.pickOne(0.0, 0.02, 0.1);
-        quoteProbability = draws.pickOne(0.0, 0.05, 0.3);
+        hasTightProtection = seed % 6 == 5;
+        quoteProbability = Math.max(draws.pickOne(0.0, 0.05, 0.3), hasTightProtection ? 0.3 : 0);
+        triggerProbability = seed % 6 == 4 ? 0.7 : 0.04;
         settingProbability = draws.pickOne(0.0, 0.3);
         hasStopTerms = draws.drawChance(0.5);
         maxLots = draws.pickOne(3, 20, 20);
@@ -130,8 +136,8 @@ final class WindowHistory {
             if (draws.drawChance(0.3)) {
                 driver.sendCommand(accountId, QuoteMessages.encodeDisconnectScope(DisconnectScope.SESSION, false));
             }
-            if (quoteProbability > 0 && draws.drawChance(0.3)) {
-                long maxNotional = 1L << draws.drawInt(31, 44);
+            if (hasTightProtection || (quoteProbability > 0 && draws.drawChance(0.3))) {
+                long maxNotional = 1L << (hasTightProtection ? draws.drawInt(27, 30) : draws.drawInt(31, 44));
                 driver.sendCommand(
                         accountId,
                         QuoteMessages.encodeProtection(
@@ -258,7 +264,7 @@ final class WindowHistory {
         order.selfTrade =
                 draws.pickOne(SelfTradeMode.CANCEL_MAKER, SelfTradeMode.CANCEL_TAKER, SelfTradeMode.CANCEL_BOTH);
         order.clientOrderId = draws.drawChance(0.4) ? "id-" + ++clientOrderCount : "";
-        if (draws.drawChance(0.04)) {
+        if (draws.drawChance(triggerProbability)) {
             order.triggerKind = draws.pickOne(TriggerKind.MARK_AT_OR_ABOVE, TriggerKind.MARK_AT_OR_BELOW);
             order.triggerPriceTicks = marksTicks.get(marketId) + draws.drawInt(-20, 20);
         }
