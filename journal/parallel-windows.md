@@ -1,0 +1,73 @@
+# Parallel windows
+
+## Problem
+
+Cross margin ties all markets together, so one thread executed them all. That limits replay, restart and catch-up. The goal was
+4 million commands a second on 8 threads for a cluster's log with hashing, 3 million with client order ids, a worst case no slower
+than one thread, and 0.85 of b9a7f895's time on one thread. [The engine](../docs/engine.md#parallel-windows) describes the result.
+
+## Options
+
+| Question | Option | Outcome |
+| --- | --- | --- |
+| The order logic | A second copy for windows | Rejected: every rule would be written twice |
+| | The same classes on a view of the state for each worker | Chosen. A window adds only planning, waits and delta records |
+| An account near its margin limit | End the window | Rejected: one such account would serialize everybody |
+| | Its commands wait for the commands that can change it | Chosen. 2.7% of a cluster's commands were ordered |
+| Order ids, which depended on earlier rejections | Provisional ids, patched afterwards | Rejected: a later command of the window can name the order |
+| | A rejected order and each level of a mass quote take an id | Chosen, as rules version 5. Ids have gaps, and the result names the id |
+| Scan and id indexes | On one thread | 38 and 83 ns a command, which limited the total to about 3 million a second |
+| | Divided by bytes and by hash partition | Chosen. The scan takes 9 ns and its join 7 ns |
+| A new kind of command or account | Admitted unless excluded | Rejected: a new rule could silently break determinism |
+| | An allow-list | Chosen. Isolated margin and last-price stops were serial until their conditions were written |
+
+## Measurements
+
+The engine alone, without hashing: 4 million resting orders, batches of 20, single runs on the idle benchmark machine. Figures are
+millions of commands a second.
+
+| Mix | 1 thread | 8 threads | Note |
+| --- | --- | --- | --- |
+| `reference` | 2.45 | 3.27 cold, 4.29 compiled | With 128-byte object alignment: 3.91 on 4 threads, 2.87 and 3.58 on 8, 4.61 on 16 |
+| `reference`, ZGC and the operator's compiler options | 2.01 | 2.88, 3.58 | |
+| With client order ids | 1.51 | 2.24, 2.44 | Their index was still updated by one worker, in 91-108 ns to add and 143-179 ns to forget |
+| `quoting` | 1.03 | 1.80 | 99.99% in windows |
+| `margin-limit`, windows forced | 1.02 | 1.09 | |
+| `hot-market`, windows forced | 1.24 | 0.81 | Half of the commands are ordered. This is why `SpeedGovernor` exists |
+
+On 8 threads a command of `reference` takes 16 ns to scan, 31 to plan, 104 to execute and 61 to settle. The busiest market has 23% of
+the commands, so execution cannot be more than 4.3 times as fast as on one thread.
+
+In the log of an overloaded cluster, with about 130 commands in a batch, 89.7% of the commands ran in windows. The others shared a
+batch with another input (8.6%) or another command (1.4%), were in a short list (0.2%), or met a session's exception (0.1%).
+
+**The goal for one thread is missed.** One alternating run on a loaded machine gave 1.08 of b9a7f895's time, against 1.05 before this
+work, isolated margin and the new stops. Position arrays and direct order ids were not built.
+
+## Live windows
+
+The time to execute one list, in ms, with a load average of about 57 on 32 cores:
+
+| List | 1 thread: p50, p99, maximum | 8 threads, windows forced |
+| --- | --- | --- |
+| 16 KiB | 0.22, 1.5, 13 | 2.0, 16, 139 |
+| 128 KiB | 1.8, 7.1, 15 | 2.3, 51, 192 |
+
+A window is as slow as its last worker, and a worker without a CPU waits for a time slice. Short runs in a cold JVM gave 0.43 and 0.98
+million commands a second, against 1.37 and 1.48 on one thread. So `BacklogMeter` allows windows only after 8 MiB of long lists, and a
+restart compiles them on a scratch engine. The first backlog of a process can still lose the governor's initial credit of 400 ms.
+
+## Tests
+
+- `ParallelWindowTest` draws histories, window lengths, thread counts and assignments of markets. 180 more seeds passed once.
+- With assertions on, each window ends by checking that every certified account would have passed the checks that it skipped. That is
+  a check of the final state; the intermediate ones are covered only by the comparison of outputs.
+- The determinism benchmark agreed on 1, 2, 3 and 8 threads for 2 million fills. The full billion was not run with windows.
+
+## Wrong guesses
+
+- Small arrays of different workers shared cache lines, which cost 12.8% of the time in one method. `CachePadding` separates them.
+- The first governor averaged its serial samples. Their first runs find the records in other CPUs' caches, so serial execution seemed
+  slow, and it kept 3 threads on 4 shared CPUs at 0.70-0.79 million a second against 1.17 on one thread.
+- The first histories missed three planted races: they had no account that was only a maker in a window, no protection that fired, and
+  too few stops.
