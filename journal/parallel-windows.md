@@ -67,7 +67,7 @@ restart compiles them on a scratch engine. The first backlog of a process can st
 ## Wrong guesses
 
 - Small arrays of different workers shared cache lines, which cost 12.8% of the time in one method. `CachePadding` separates them.
-- The first governor averaged its serial samples. Their first runs find the records in other CPUs' caches, so serial execution seemed
-  slow, and it kept 3 threads on 4 shared CPUs at 0.70-0.79 million a second against 1.17 on one thread.
+- The first governor averaged its serial samples. Their first runs find the records in other CPUs' caches, which is probably why
+  it kept 3 threads on 4 shared CPUs at 0.70-0.79 million a second against 1.17 on one thread.
 - The first histories missed three planted races: they had no account that was only a maker in a window, no protection that fired, and
   too few stops.

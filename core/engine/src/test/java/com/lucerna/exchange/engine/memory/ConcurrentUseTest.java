@@ -1,11 +1,10 @@
 package com.lucerna.exchange.engine.memory;
 
-import java.util.function.IntConsumer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,9 +37,17 @@ final class ConcurrentUseTest {
         assertThat(Arrays.stream(records).distinct().count()).isEqualTo(ENTRY_COUNT);
         assertThat(table.getRecordCount()).isEqualTo(ENTRY_COUNT);
 
-        runConcurrently(workerIndex -> Arrays.stream(records, workerIndex * ENTRY_COUNT / WORKER_COUNT, (workerIndex + 1) * ENTRY_COUNT / WORKER_COUNT).forEach(table::freeRecord));
+        runConcurrently(workerIndex -> Arrays.stream(
+                        records,
+                        workerIndex * ENTRY_COUNT / WORKER_COUNT,
+                        (workerIndex + 1) * ENTRY_COUNT / WORKER_COUNT)
+                .forEach(table::freeRecord));
         int indexLimit = table.getIndexLimit();
-        assertThat(IntStream.range(1, indexLimit).mapToLong(_ -> table.allocateRecord()).distinct().count()).isEqualTo(indexLimit - 1);
+        assertThat(IntStream.range(1, indexLimit)
+                        .mapToLong(_ -> table.allocateRecord())
+                        .distinct()
+                        .count())
+                .isEqualTo(indexLimit - 1);
         assertThat(table.getIndexLimit()).isEqualTo(indexLimit);
     }
 
@@ -48,10 +55,12 @@ final class ConcurrentUseTest {
     void workersSplitTheSegmentsOfTheirPartitions() {
         HashIndex index = new HashIndex(store, "index", ENTRY_COUNT);
         index.separatePartitions();
-        runConcurrently(workerIndex -> listValues(workerIndex).forEach(value -> index.addEntry(hashValue(value), value)));
+        runConcurrently(
+                workerIndex -> listValues(workerIndex).forEach(value -> index.addEntry(hashValue(value), value)));
         assertThat(index.getLiveBytes()).isEqualTo((long) ENTRY_COUNT * HashIndex.ENTRY_BYTES);
         // The removal of a lost entry throws.
-        runConcurrently(workerIndex -> listValues(workerIndex).forEach(value -> index.removeEntry(hashValue(value), value)));
+        runConcurrently(
+                workerIndex -> listValues(workerIndex).forEach(value -> index.removeEntry(hashValue(value), value)));
         assertThat(index.getLiveBytes()).isZero();
     }
 
@@ -73,7 +82,8 @@ final class ConcurrentUseTest {
     }
 
     private static IntStream listValues(int workerIndex) {
-        return IntStream.rangeClosed(1, ENTRY_COUNT).filter(value -> Math.floorMod(hashValue(value), WORKER_COUNT) == workerIndex);
+        return IntStream.rangeClosed(1, ENTRY_COUNT)
+                .filter(value -> Math.floorMod(hashValue(value), WORKER_COUNT) == workerIndex);
     }
 
     private static int hashValue(int value) {
