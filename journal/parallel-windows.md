@@ -62,6 +62,7 @@ restart compiles them on a scratch engine. The first backlog of a process can st
 - `ParallelWindowTest` draws histories, window lengths, thread counts and assignments of markets. 180 more seeds passed once.
 - With assertions on, each window ends by checking that every certified account would have passed the checks that it skipped. That is
   a check of the final state; the intermediate ones are covered only by the comparison of outputs.
+- The test finds all 10 planted races. It missed a removed lock with 12 seeds on busy CPUs, and found it at seed 28 on idle ones.
 - The determinism benchmark agreed on 1, 2, 3 and 8 threads for 2 million fills. The full billion was not run with windows.
 
 ## Wrong guesses
@@ -69,5 +70,4 @@ restart compiles them on a scratch engine. The first backlog of a process can st
 - Small arrays of different workers shared cache lines, which cost 12.8% of the time in one method. `CachePadding` separates them.
 - The first governor averaged its serial samples. Their first runs find the records in other CPUs' caches, which is probably why
   it kept 3 threads on 4 shared CPUs at 0.70-0.79 million a second against 1.17 on one thread.
-- The first histories missed three planted races: they had no account that was only a maker in a window, no protection that fired, and
-  too few stops.
+- The first histories missed two planted races: they had no account that was only a maker in a window, and no tight protection limit.

@@ -67,10 +67,12 @@ final class ConcurrentUseTest {
     @Test
     void aFailureEndsTheWaitsOfTheOtherWorkers() {
         assertThatThrownBy(() -> pool.runPhase(workerIndex -> {
-                    for (int spinCount = 0; workerIndex != 2; spinCount++) {
+                    if (workerIndex == 2) {
+                        throw new ArithmeticException("planted");
+                    }
+                    for (int spinCount = 0; ; spinCount++) {
                         pool.pauseWait(spinCount);
                     }
-                    throw new ArithmeticException("planted");
                 }))
                 .hasRootCauseMessage("planted");
     }
