@@ -37,6 +37,9 @@ A repeat at 20,000/s showed that the two surviving gateways reach the limit of 2
 never restarted the lost gateway. It now does, and the benchmark starts six gateways. The runs at 200,000/s were not repeated. Parallel attempts after a
 session's first timeout were tried meanwhile, showed no gain, and were removed.
 
+With six gateways at 20,000/s, nine tenths of it from traders, and a load average of 70 to 100, no promise was violated and the gap was 127 ms. But the 13,000 displaced sessions
+took up to 16.5 s to log in again, and 9.7% of that phase was refused.
+
 ## What failed
 
 | First version | Found by | Change |

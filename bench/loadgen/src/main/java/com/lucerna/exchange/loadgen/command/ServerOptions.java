@@ -75,11 +75,7 @@ final class ServerOptions {
     Topology chooseTopology(Workload workload) {
         Topology defaults = Topology.chooseFor(workload, Processors.COUNT);
         return new Topology(
-                checkCount(
-                        "--gateways",
-                        Objects.requireNonNullElse(
-                                gatewayCount,
-                                workload.cluster().hasSites() ? Workload.Cluster.SITE_COUNT : defaults.gatewayCount())),
+                checkCount("--gateways", Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount())),
                 checkCount("--shards", Objects.requireNonNullElse(shardCount, defaults.shardCount())),
                 checkCount("--workers", Objects.requireNonNullElse(workerCount, defaults.workerCount())),
                 checkCount("--threads", Objects.requireNonNullElse(threadCount, defaults.threadCount())),
