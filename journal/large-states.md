@@ -100,3 +100,7 @@ three times as long as it ran. The pace aimed at exactly 20 s, and the pacer for
 
 The rate now follows the remaining bytes and the remaining time, up to 100 MiB/s, and the deadline is 15 s. A save has as many writes as before. A busy epoch is divided into parts of 45 s
 instead of 60, which shortens a restart's replay and costs a third more saves. The four encoding threads of each operator woke every millisecond on those same CPUs, and now start only from 64 MiB/s on.
+
+On a busy machine without CPU placement, registration fell from 21.5 and 20.2 s to 13.6 s. **With placement the fix is only partial.** On an idle machine the first saves of two runs of `restart.toml` took 20.2 and 26.4 s,
+and registered after 20.7 and 28.7 s, while saves during a replay, when no thread polls, took 2.6 to 3.1 s. So the wait for a CPU limits a save even without pacing.
+A short time slice for the snapshot thread, and a CPU of its own during a save, are untried.

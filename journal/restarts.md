@@ -115,3 +115,17 @@ The consensus thread would have been next, at 1.8 million/s. The limit beside th
 | Other compiler flags | The offline replay ran at 1.35, 1.24 and 1.20 million/s with G1, with an operator's flags and with ZGC alone, once each |
 
 Loading was not changed. A start takes about 30 s of CPU in each operator: 13 to decode and link the state, 9 to 11 in the compilers, with no method above 0.5 s, and the rest for classes, keys and the warm-up.
+
+### On an idle machine
+
+One run each, with CPU placement. **Every required figure is missed.**
+
+| Figure | One engine thread | Eight | Required |
+| --- | --- | --- | --- |
+| `restart.toml`, from each relaunch to the first acknowledgments | 24 and 16 s, with 187 s of steal | 19 and 16 s | |
+| Its `resume_s` | 31 and 21 s | 21 and 21 s | 8 and 12 s |
+| `lucerna replay` of the second run's log | 1.23 million/s | 1.38 and 1.21 | 4 |
+| `catch-up.toml`: the lag when the handoff was aborted | 6.3 s | 9.7 s | A handoff |
+
+The first power loss was meant to follow a checkpoint, but that save had not ended, so both runs replayed over 40 s of log. The replayed log has 4.5 messages in an entry and spans both
+outages, and stale prices kept 56% of its commands out of parallel windows. In `catch-up.toml` both clusters and the load share the 32 CPUs.
