@@ -1,5 +1,8 @@
 package com.lucerna.exchange.checkpoint;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,6 +27,10 @@ import javax.crypto.spec.SecretKeySpec;
 public final class BalanceTree {
     static final int ENTRY_BYTES = 2 * Integer.BYTES + Long.BYTES;
     static final int SALT_BYTES = 16;
+    private static final int PAGES_PER_THREAD = 4_096;
+
+    /** Most of an operator's CPUs stay with the order path. */
+    private static final int MAX_THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors() / 4);
 
     private final Digest chunksRoot;
     private final SecretKeySpec saltKey;
@@ -40,11 +47,7 @@ public final class BalanceTree {
         this.chunksRoot = chunksRoot;
         this.pages = List.copyOf(pages);
         saltKey = new SecretKeySpec(hashWithTag("lucerna.salts.v1", chunksRoot).toBytes(), "AES");
-        tree = new MerkleTree(
-                MerkleDomain.BALANCES,
-                IntStream.range(0, pages.size())
-                        .mapToObj(pageIndex -> hashLeaf(hashEntries(pageIndex)))
-                        .toList());
+        tree = new MerkleTree(MerkleDomain.BALANCES, hashLeaves());
     }
 
     public static boolean hasWholeEntries(byte[] page) {
@@ -127,6 +130,17 @@ public final class BalanceTree {
             }
         }
         return Optional.empty();
+    }
+
+    private List<Digest> hashLeaves() {
+        Stream<Digest> hashes = IntStream.range(0, pages.size()).mapToObj(pageIndex -> hashLeaf(hashEntries(pageIndex)));
+        int threadCount = Math.min(MAX_THREAD_COUNT, pages.size() / PAGES_PER_THREAD);
+        if (threadCount <= 1) {
+            return hashes.toList();
+        }
+        try (var pool = new ForkJoinPool(threadCount)) {
+            return CompletableFuture.supplyAsync(hashes.parallel()::toList, pool).join();
+        }
     }
 
     private byte[] hashEntries(int pageIndex) {

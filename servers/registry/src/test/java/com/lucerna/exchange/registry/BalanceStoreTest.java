@@ -222,6 +222,16 @@ class BalanceStoreTest {
                 .isNotEqualTo(proof.balanceRoot());
     }
 
+    @Test
+    void aTreeThatSeveralThreadsHashKeepsTheOrderOfItsPages() {
+        int pageCount = 20_000;
+        postPages(1, registerTree(1, new long[pageCount]), 0, pageCount);
+        Checkpoint checkpoint = registry.findCheckpoint(1).orElseThrow().checkpoint();
+
+        assertThat(IntStream.range(0, 20).mapToObj(index -> findProof(1_998 * index).orElseThrow()))
+                .allMatch(proof -> proof.verifyAgainst(checkpoint));
+    }
+
     private Optional<BalanceProof> findProof(int accountId) {
         return registry.findBalanceProof(createRequest(accountId, accountId));
     }
