@@ -37,12 +37,14 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, 
             });
         }
         tables.computeInTransaction(() -> {
-            // An entry assigns at most one id. Without a receipt, the number of lost entries is unknown.
+            // An entry assigns at most one id. Only a receipt that covers every credited deposit, and follows every earlier
+            // loss, counts all lost entries.
+            boolean isCounted = !lost.equals(JournalReceipt.NONE)
+                    && lost.lastDepositNumber() >= credited.depositCursor()
+                    && lost.lossCount() == original.lossCount();
             new OwnerTable(tables)
-                    .skipIds(
-                            lost.equals(JournalReceipt.NONE)
-                                    ? ESTIMATED_LOST_OWNER_COUNT
-                                    : Math.max(0, lost.entryCount() - original.entryCount()));
+                    .skipIds(Math.max(0, lost.entryCount() - original.entryCount())
+                            + (isCounted ? 0 : ESTIMATED_LOST_OWNER_COUNT));
             receipts.acceptLoss(lost);
             return true;
         });

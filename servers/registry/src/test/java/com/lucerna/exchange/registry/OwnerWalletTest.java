@@ -90,6 +90,19 @@ class OwnerWalletTest {
         assertThat(fundOwner(2, STRANGER).accountId()).isGreaterThan(ACCOUNT_ID);
     }
 
+    @Test
+    void anAcceptedLossWithAnOldReceiptReusesNoAccountId() {
+        try (SqliteRegistry original = SqliteRegistry.createInMemory(genesis)) {
+            original.fundOwner(createFunding(1, OWNER));
+            assertThatThrownBy(() -> registry.renewReceipt(original.renewReceipt(JournalReceipt.NONE)))
+                    .isInstanceOf(RegistryUnavailableException.class);
+        }
+        // The engine has credited the first deposits of two further owners since that receipt.
+        registry.acceptLoss(new CreditedDeposits(2, 2 * MIN_AMOUNT));
+
+        assertThat(fundOwner(2, STRANGER).accountId()).isGreaterThan(ACCOUNT_ID + 2);
+    }
+
     private Wallet fundOwner(long requestId, SigningKey key) {
         return registry.fundOwner(createFunding(requestId, key));
     }
