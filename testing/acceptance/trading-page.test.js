@@ -41,6 +41,13 @@ async function completeForm(id, values) {
   });
 }
 
+async function importKeyText(text) {
+  await page
+    .locator("#import-key input")
+    .setInputFiles({ name: "owner.pem", mimeType: "text/plain", buffer: Buffer.from(text) });
+  await submitForm("import-key");
+}
+
 const countOrders = (price) => page.locator("#orders tr", { hasText: price }).count();
 
 before(async () => {
@@ -158,20 +165,55 @@ test("closes the position, manages a key, withdraws and claims", async () => {
   await waitForText(page, "#income", /WITHDRAWAL -25\.000000/);
 });
 
-test("takes the saved key on a phone, and names a file that is no key", async () => {
+test("takes over the pending order of a tab that is closed", async () => {
   pageUrl = `https://127.0.0.1:${deployment.listWebPorts()[1]}/`;
+  const context = page.context();
+  const [remaining, closing] = [await context.newPage(), await context.newPage()];
+  await remaining.goto(pageUrl);
+  page = remaining;
+  await importKeyText(keyFileText);
+  await waitForText(remaining, "#orders", /91\.00/);
+  page = closing;
+  await closing.goto(pageUrl);
+  await closing.route("**/fapi/v1/order?*", (route) => route.abort());
+  await submitForm("order", { quantity: 1, price: 94 });
+  await waitForText(closing, "#requests .pending", /outcome not yet known/);
+  await closing.close();
+  page = remaining;
+  await waitForText(page, "#orders", /94\.00/);
+  assert.equal(await countOrders("94.00"), 1);
+});
+
+test("takes the saved key on a phone, and names a file that is no key", async () => {
   page = await openPage(360);
-  const importText = async (text) => {
-    await page
-      .locator("#import-key input")
-      .setInputFiles({ name: "owner.pem", mimeType: "text/plain", buffer: Buffer.from(text) });
-    await submitForm("import-key");
-  };
-  await importText("<b>no key</b>");
+  await importKeyText("<b>no key</b>");
   await waitForText(page, "#requests .failed", /no unencrypted Ed25519 private key/);
-  await importText(`\uFEFF${keyFileText.replaceAll("\n", "\r\n")}`);
+  await importKeyText(`\uFEFF${keyFileText.replaceAll("\n", "\r\n")}`);
   await waitForText(page, "#orders", /91\.00/);
   await saveScreenshot(page, "trading-page-phone");
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+  assert.deepEqual(problems, []);
+});
+
+test("withdraws and changes keys with a wrong clock, no registry and a pending deposit", async () => {
+  const { servers } = JSON.parse(await deployment.run("cluster", "status", "--json").catch((error) => error.stdout));
+  process.kill(servers.registry.pid, "SIGKILL");
+  await submitForm("deposit", { amount: 10 });
+  await waitForText(page, "#requests .pending", /outcome not yet known/);
+  await page.addInitScript(() => {
+    const getTimeMs = Date.now;
+    Date.now = () => getTimeMs() + 3_600_000;
+  });
+  await page.reload();
+  await waitForText(page, "#keys", /Scopes$/);
+  await completeForm("add-key");
+  await waitForText(page, "#new-key", /Secret: \S+/);
+  await completeForm("withdraw", { amount: 3 });
+  await waitForText(page, "#income", /WITHDRAWAL -3\.000000/);
+  for (const amount of [-1, "0.0000001", "1e3"]) {
+    await submitForm("withdraw", { amount });
+    await waitForText(page, "#requests .failed", /must be positive, with at most 6 decimals/);
+    await page.locator("#requests .failed button").click();
+  }
   assert.deepEqual(problems, []);
 });

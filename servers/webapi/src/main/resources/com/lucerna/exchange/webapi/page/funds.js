@@ -1,7 +1,7 @@
 // The wallet, deposits, withdrawals and trading keys.
 import { callApi, callSigned, session } from "./api.js";
 import { createButton, getElement, renderTable, startRefresh } from "./elements.js";
-import { handleForm, requestEvents, sendOwnerRequest, sendRequest, showFailure } from "./requests.js";
+import { handleForm, requestEvents, sendOwnerRequest, sendRequest, showFailure, signRequest } from "./requests.js";
 
 const CASH_DIGITS = 6;
 const NO_PUBLIC_KEY = "0".repeat(64);
@@ -44,7 +44,7 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
       startKeys(exchangeId);
     }
   };
-  const refreshWallet = startRefresh("wallet", 15_000, () => loadWallet().then(checkAccount));
+  const refreshWallet = startRefresh("wallet", 15_000, () => loadWallet().finally(checkAccount));
   // The exchange credits a deposit shortly after the registry has accepted it.
   requestEvents.addEventListener("settled", () => {
     refreshWallet();
@@ -63,7 +63,7 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
     });
   });
   handleForm("deposit", ({ amount }) =>
-    sendOwnerRequest(
+    signRequest(
       {
         label: `Deposit ${amount}`,
         route: "POST /lucerna/v1/deposit",
@@ -72,7 +72,7 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
       },
       `deposit ${toCashUnits(amount)}`,
       exchangeId,
-    ),
+    ).then(sendRequest),
   );
   handleForm("withdraw", ({ amount }) =>
     sendOwnerRequest(

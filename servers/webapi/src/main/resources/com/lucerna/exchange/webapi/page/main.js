@@ -29,8 +29,13 @@ async function loadMarkets() {
 }
 
 async function loadSettlement() {
-  const settlement = await callApi("GET /lucerna/v1/settlement");
+  const settlement = await callApi("GET /lucerna/v1/settlement").catch((error) => {
+    const stored = localStorage.getItem("settlement");
+    if (!stored) throw error;
+    return JSON.parse(stored);
+  });
   if (settlement.latestEpoch < 0) throw new Error("deposits start with this new exchange's first checkpoint");
+  localStorage.setItem("settlement", JSON.stringify(settlement));
   return settlement;
 }
 
@@ -70,7 +75,9 @@ async function startPage() {
       location.reload();
     }
   });
-  // Trading goes on without the registry, so what the page needs of it is remembered.
+  // Another tab has removed the key, so this one must store no request that a later key would repeat.
+  addEventListener("storage", ({ key }) => key === null && location.reload());
+  // Trading, withdrawals and changes of keys go on without the registry, so what the page needs of it is remembered.
   const accountId = Number(localStorage.getItem("accountId"));
   let isTrading = false;
   const showAccount = () => {

@@ -11,6 +11,7 @@ import { signText } from "./owner.js";
 const KEY_PREFIX = "request:";
 const RETRY_DELAY_MS = 500;
 const NOTICE_MS = 4_000;
+const LOCK_RELEASE_DELAY_MS = 30_000;
 const NO_SUCH_ORDER = -2013;
 /** Under the 10 minutes for which the exchange recognizes a client order id. */
 const MAX_ORDER_RETRY_MS = 9 * 60_000;
@@ -31,24 +32,36 @@ export function showNotice(text, state, previous) {
   return notice;
 }
 
+/** Keeps the lock after `action`, because other pages see the removal of a request later. @param {string} key @param {() => any} action @returns {Promise<any>} */
+function runWithLock(key, action) {
+  return new Promise((resolve, reject) => {
+    const holdLock = async () => {
+      resolve(await action());
+      await new Promise((release) => setTimeout(release, LOCK_RELEASE_DELAY_MS));
+    };
+    navigator.locks.request(key, holdLock).catch(reject);
+  });
+}
+
 /** Returns the reply, or undefined after an error, which it shows. @param {Request} request */
 export function sendRequest(request) {
   const key = KEY_PREFIX + crypto.randomUUID();
   const stored = { ...request, createTimeMs: getServerTimeMs() };
-  return navigator.locks.request(key, () => {
+  return runWithLock(key, () => {
     localStorage.setItem(key, JSON.stringify(stored));
     return settleRequest(key, stored, false);
   });
 }
 
-/** Takes over the requests of closed pages. A page holds the lock of each request that it still repeats. */
+/** Takes over the requests of pages that are closed, now or later. A page holds the lock of each request that it still repeats. */
 export function resumeRequests() {
-  for (const key of listStoredKeys()) {
-    navigator.locks.request(key, () => {
+  const resumeRequest = (/** @type {string} */ key) =>
+    runWithLock(key, () => {
       const text = localStorage.getItem(key);
       return text && settleRequest(key, JSON.parse(text), true);
     });
-  }
+  listStoredKeys().forEach(resumeRequest);
+  addEventListener("storage", ({ key, newValue }) => key?.startsWith(KEY_PREFIX) && newValue && resumeRequest(key));
 }
 
 /** @param {string} key @param {StoredRequest} request @param {boolean} isUnknown whether an earlier attempt may take effect */
@@ -101,26 +114,27 @@ export const placeOrder = (label, terms) =>
     isSigned: true,
   });
 
+/** Adds the owner's signature of `action`. @param {Request} request @param {string} action @param {string} exchangeId */
+export async function signRequest(request, action, exchangeId) {
+  const nonce = getServerTimeMs();
+  const ownerSignature = await signText(
+    /** @type {import("./owner.js").Owner} */ (session.owner),
+    `lucerna-owner-v1 ${session.accountId} ${nonce} ${action} ${exchangeId}`,
+  );
+  return { ...request, parameters: { ...request.parameters, nonce, ownerSignature } };
+}
+
 /**
- * Sends a request with the owner's signature of `action`. The exchange recognizes only a repeat of the last one, so no other
- * may start while one is pending.
+ * Sends a signed request to the operators. They recognize only a repeat of the last one, so no other may start while one is
+ * pending.
  * @param {Request} request @param {string} action @param {string} exchangeId
  */
 export function sendOwnerRequest(request, action, exchangeId) {
   return navigator.locks.request("owner", { ifAvailable: true }, async (lock) => {
-    if (!lock || !session.owner || listStoredKeys().some((key) => JSON.parse(localStorage[key]).isOwnerRequest)) {
-      throw new Error("Wait until the pending deposit, withdrawal or change of keys has an outcome.");
+    if (!lock || listStoredKeys().some((key) => JSON.parse(localStorage[key]).isOwnerRequest)) {
+      throw new Error("Wait until the pending withdrawal or change of keys has an outcome.");
     }
-    const nonce = getServerTimeMs();
-    const ownerSignature = await signText(
-      session.owner,
-      `lucerna-owner-v1 ${session.accountId} ${nonce} ${action} ${exchangeId}`,
-    );
-    return sendRequest({
-      ...request,
-      parameters: { ...request.parameters, nonce, ownerSignature },
-      isOwnerRequest: true,
-    });
+    return sendRequest({ ...(await signRequest(request, action, exchangeId)), isOwnerRequest: true });
   });
 }
 
