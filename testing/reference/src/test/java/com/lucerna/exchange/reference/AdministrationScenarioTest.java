@@ -23,23 +23,24 @@ import org.junit.jupiter.api.Test;
 final class AdministrationScenarioTest extends ScenarioSupport {
     @Test
     void listsSparseAccountsInPages() {
-        driver.createTraders(
-                IntStream.rangeClosed(1, 1_002)
-                        .mapToObj(index -> index * 30_000)
-                        .toList(),
-                7);
+        int reservedCount = Limits.LAST_OWNER_KEY_ID + 1 - Limits.FIRST_OWNER_KEY_ID;
+        List<Integer> accountIds = IntStream.rangeClosed(1, 1_002)
+                .map(index -> index * 45_000)
+                .mapToObj(id -> id < Limits.FIRST_OWNER_KEY_ID ? id : id + reservedCount)
+                .toList();
+        driver.createTraders(accountIds, 7);
 
-        AccountsReplyDecoder first = executor.answerQuery(0, Queries.encodeAccountsQuery(1_000, 1_001 * 30_000))
+        AccountsReplyDecoder first = executor.answerQuery(0, Queries.encodeAccountsQuery(1_000, accountIds.get(1_000)))
                 .decodeAs(AccountsReplyDecoder.class);
         AccountsReplyDecoder last = executor.answerQuery(
-                        0, Queries.encodeAccountsQuery(first.nextAccountId(), 1_001 * 30_000))
+                        0, Queries.encodeAccountsQuery(first.nextAccountId(), accountIds.get(1_000)))
                 .decodeAs(AccountsReplyDecoder.class);
 
         assertThat(first.accounts().count()).isEqualTo(1_000);
         assertThat(last.nextAccountId()).isEqualTo(-1);
         AccountsReplyDecoder.AccountsDecoder row = last.accounts().next();
         assertThat(row.count()).isEqualTo(1);
-        assertThat(row.accountId()).isEqualTo(1_001 * 30_000);
+        assertThat(row.accountId()).isEqualTo(accountIds.get(1_000));
         assertThat(row.equity()).isEqualTo(7);
     }
 
