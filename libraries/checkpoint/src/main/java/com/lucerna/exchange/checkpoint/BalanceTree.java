@@ -1,8 +1,5 @@
 package com.lucerna.exchange.checkpoint;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
-import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,7 +11,10 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -133,13 +133,15 @@ public final class BalanceTree {
     }
 
     private List<Digest> hashLeaves() {
-        Stream<Digest> hashes = IntStream.range(0, pages.size()).mapToObj(pageIndex -> hashLeaf(hashEntries(pageIndex)));
+        Stream<Digest> hashes =
+                IntStream.range(0, pages.size()).mapToObj(pageIndex -> hashLeaf(hashEntries(pageIndex)));
         int threadCount = Math.min(MAX_THREAD_COUNT, pages.size() / PAGES_PER_THREAD);
         if (threadCount <= 1) {
             return hashes.toList();
         }
         try (var pool = new ForkJoinPool(threadCount)) {
-            return CompletableFuture.supplyAsync(hashes.parallel()::toList, pool).join();
+            return CompletableFuture.supplyAsync(hashes.parallel()::toList, pool)
+                    .join();
         }
     }
 

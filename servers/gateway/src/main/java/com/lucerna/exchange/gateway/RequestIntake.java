@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.RequestExpiry;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
@@ -25,6 +26,9 @@ final class RequestIntake {
 
     /** Leaves room for any sum of a sequence number and a window. */
     private static final long MAX_SEQUENCE = 1L << 62;
+
+    /** A full token bucket admits a whole frame, and each of its signatures holds up the matching of all later requests. */
+    private static final int MAX_SIGNED_REQUESTS_PER_FRAME = 8;
 
     /** The decision on all commands of one class in the present frame. */
     private static final class Verdict {
@@ -44,6 +48,7 @@ final class RequestIntake {
     private final Verdict riskReducing = new Verdict();
     private final Verdict privileged = new Verdict();
     private final Verdict resend = new Verdict();
+    private final Verdict excessSigned = new Verdict();
     private final Verdict[] verdicts = new Verdict[Limits.MAX_COMMANDS_PER_FRAME];
 
     /** The offset of each command in the frame, followed by the end of the last. */
@@ -56,6 +61,8 @@ final class RequestIntake {
         this.balancer = balancer;
         this.parts = parts;
         queue = parts.queue();
+        excessSigned.reason = RefusalReason.RATE_LIMITED;
+        excessSigned.retryAfterMs = AdmissionControl.DEFAULT_RETRY_AFTER_MS;
     }
 
     void onRequests(ClientConnection client, RequestsDecoder requests) {
@@ -173,7 +180,9 @@ final class RequestIntake {
         riskReducing.tokenCount = 0;
         privileged.tokenCount = 0;
         resend.tokenCount = 0;
+        excessSigned.tokenCount = 0;
         matchingCount = 0;
+        int signedCount = 0;
         itemOffsets[0] = listOffset;
         for (int index = 0; index < commandCount; index++) {
             int offset = itemOffsets[index] + MessageList.LENGTH_BYTES;
@@ -185,7 +194,13 @@ final class RequestIntake {
                         case RISK_REDUCING -> riskReducing;
                         case PRIVILEGED -> privileged;
                     };
-            verdict.tokenCount += AdmissionControl.getTokenCount(Messages.getTemplateId(buffer, offset), length);
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == OwnerRequestDecoder.TEMPLATE_ID
+                    && !verdict.equals(resend)
+                    && ++signedCount > MAX_SIGNED_REQUESTS_PER_FRAME) {
+                verdict = excessSigned;
+            }
+            verdict.tokenCount += AdmissionControl.getTokenCount(templateId, length);
             verdicts[index] = verdict;
             matchingCount += !verdict.equals(resend) && AdmissionControl.canMatch(buffer, offset, length) ? 1 : 0;
             itemOffsets[index + 1] = offset + length;

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestEncoder;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -200,6 +202,15 @@ class OutcomeTest {
                     client, LongStream.range(sequence - 7, sequence).toArray());
             assertThat(client.takeReceived()).hasSize(7).endsWith("result " + (sequence - 1));
         }
+    }
+
+    @Test
+    void forwardsOnlyAFewSignedRequestsOfOneFrame() {
+        byte[][] commands = new byte[100][];
+        Arrays.fill(commands, TestMessages.encode(new OwnerRequestEncoder(), _ -> {}));
+        commands[99] = ORDER;
+        client.sendRequests(11, commands);
+        assertThat(fixture.leader.takeReceived()).containsExactly("requests 11-18 after 10", "requests 110 after 18");
     }
 
     @Test

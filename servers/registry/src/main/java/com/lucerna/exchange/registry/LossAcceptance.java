@@ -37,7 +37,8 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, 
             });
         }
         tables.computeInTransaction(() -> {
-            // An entry assigns at most one id. Only a receipt that covers every credited deposit, and follows every earlier
+            // An entry assigns at most one id. Only a receipt that covers every credited deposit, and follows every
+            // earlier
             // loss, counts all lost entries.
             boolean isCounted = !lost.equals(JournalReceipt.NONE)
                     && lost.lastDepositNumber() >= credited.depositCursor()

@@ -228,7 +228,8 @@ class BalanceStoreTest {
         postPages(1, registerTree(1, new long[pageCount]), 0, pageCount);
         Checkpoint checkpoint = registry.findCheckpoint(1).orElseThrow().checkpoint();
 
-        assertThat(IntStream.range(0, 20).mapToObj(index -> findProof(1_998 * index).orElseThrow()))
+        assertThat(IntStream.range(0, 20)
+                        .mapToObj(index -> findProof(1_998 * index).orElseThrow()))
                 .allMatch(proof -> proof.verifyAgainst(checkpoint));
     }
 

@@ -94,6 +94,9 @@ public final class BackgroundVerifier implements SignatureVerifier {
     public boolean verifySignature(byte[] publicKey, byte[] message, byte[] signature) {
         FutureTask<Boolean> task = removeTask(createTaskKey(publicKey, message, signature));
         if (task != null) {
+            // This does nothing if a thread has taken the task. One that is still queued may be behind thousands of
+            // others.
+            task.run();
             long startNs = System.nanoTime();
             while (!task.isDone() && System.nanoTime() - startNs < MAX_WAIT_NS) {
                 Thread.onSpinWait();
