@@ -65,7 +65,6 @@ public final class OperatorNode {
                 runtime.getWaker(AgentRole.CONSENSUS));
         var engine = new EngineAgent(
                 pipeline, feedQueries, runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS), runtime.metrics());
-        engine.setThreadCount(spec.settings().selectEngineThreadCount());
         var orderNetworks = new OrderNetworks(
                 createOrderNetwork(runtime, AgentRole.ORDER_PORT),
                 createOrderNetwork(runtime, AgentRole.SECOND_ORDER_PORT));
@@ -90,6 +89,7 @@ public final class OperatorNode {
                 runtime.getWaker(AgentRole.ENGINE),
                 runtime.metrics());
         reporter = new OperatorReporter(spec, runtime, consensus, engine, feed);
+        engine.setThreadCountSupplier(() -> spec.settings().selectEngineThreadCount(reporter.getReport().role()));
         var consensusAgent = new ConsensusAgent(consensus, runtime.metrics());
         consensusAgent.startListening(reporter::updateReport);
         feed.startListening();

@@ -65,6 +65,8 @@ final class WindowChecker implements BatchExecutor {
     /** Executes the collected batches. It must end each history. */
     void checkBatches() {
         OutputBuffer output = new OutputBuffer(16);
+        // An operator changes the count with its role.
+        parallel.getEngine().setThreadCount(random.nextInt(8) == 0 ? random.nextInt(1, 5) : threadCount);
         assertThat(parallel.getEngine().executeBatches(batches, output)).isEqualTo(expectedOutputs.size());
         for (int i = 0, offset = 0; i < expectedOutputs.size(); offset = batches.getOutputEnd(i++)) {
             byte[] actual = Arrays.copyOfRange(output.getArray(), offset, batches.getOutputEnd(i));
@@ -102,7 +104,6 @@ final class WindowChecker implements BatchExecutor {
     }
 
     private void configureEngine() {
-        parallel.getEngine().setThreadCount(threadCount);
         EngineInspector.forceWindows(parallel.getEngine(), random.nextLong() | 1);
         statistics.add(parallel.getEngine().getWindowStatistics());
     }

@@ -205,7 +205,7 @@ final class TradingEngine implements Engine {
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            scheduler.setThreadCount(1);
+            scheduler.stopWorkers();
             state.store.releaseReference();
         }
     }

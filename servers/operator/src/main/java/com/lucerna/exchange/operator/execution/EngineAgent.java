@@ -13,6 +13,7 @@ import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
@@ -52,7 +53,7 @@ public final class EngineAgent implements Agent {
     private final Gauge parallelCommands;
     private @Nullable StateMachine machine;
     private volatile @Nullable Engine sharedEngine;
-    private int threadCount = 1;
+    private IntSupplier threadCountSupplier = () -> 1;
     private long executedIndex;
     private long nextGaugeUpdateNs;
     private boolean areGaugesStale;
@@ -74,9 +75,9 @@ public final class EngineAgent implements Agent {
         nextGaugeUpdateNs = clock.nanoTime();
     }
 
-    /** Sets {@link Engine#setThreadCount} for the engines that it loads. It must precede the start of the agent. */
-    public void setThreadCount(int threadCount) {
-        this.threadCount = threadCount;
+    /** Sets the source of {@link Engine#setThreadCount} for each run of batches. It must precede the start of the agent. */
+    public void setThreadCountSupplier(IntSupplier supplier) {
+        threadCountSupplier = supplier;
     }
 
     @Override
@@ -160,6 +161,7 @@ public final class EngineAgent implements Agent {
         }
         long startNs = clock.nanoTime();
         int startOffset = output.getLength();
+        current.getEngine().setThreadCount(threadCountSupplier.getAsInt());
         int batchCount = current.applyBatches(entryByDistance, runBytes - LogEntry.HEADER_BYTES, batches, output);
         if (batchCount == 0) {
             return 0;
@@ -264,9 +266,6 @@ public final class EngineAgent implements Agent {
             machine.close();
         }
         machine = replacement;
-        if (replacement != null) {
-            replacement.getEngine().setThreadCount(threadCount);
-        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.settings;
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.transport.Processors;
 
 /**
@@ -80,6 +81,15 @@ public record OperatorSettings(
         return engineThreadCount != 0
                 ? engineThreadCount
                 : Processors.COUNT < 8 ? 1 : Math.min(8, Processors.COUNT / 2);
+    }
+
+    /**
+     * Returns the engine's threads in {@code role}. By default an operator that serves clients has one, because further workers
+     * would share the CPUs that polling threads leave, and each window waits for its slowest worker.
+     */
+    public int selectEngineThreadCount(OperatorRole role) {
+        boolean isServing = role == OperatorRole.LEADER || role == OperatorRole.FOLLOWER;
+        return engineThreadCount == 0 && isServing ? 1 : selectEngineThreadCount();
     }
 
     public OperatorSettings withMaxStateBytes(long byteCount) {

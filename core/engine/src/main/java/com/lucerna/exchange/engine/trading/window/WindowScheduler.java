@@ -57,12 +57,20 @@ public final class WindowScheduler {
             throw new IllegalArgumentException(
                     "threadCount=" + threadCount + " is not from 1 to " + WorkerPool.MAX_WORKER_COUNT);
         }
-        if (executor != null && threadCount != this.threadCount) {
+        // A count of 1 leaves the workers parked, because an operator returns to its earlier count at each catch-up.
+        if (executor != null && threadCount != 1 && threadCount != executor.window.workerCount) {
+            stopWorkers();
+        }
+        this.threadCount = threadCount;
+    }
+
+    /** Ends the worker threads. The next window starts new ones. */
+    public void stopWorkers() {
+        if (executor != null) {
             lastWindowNumber = executor.window.number;
             executor.close();
             executor = null;
         }
-        this.threadCount = threadCount;
     }
 
     /** An engine that never has a backlog starts no thread. */
