@@ -57,6 +57,11 @@ A window is as slow as its last worker, and a worker without a CPU waits for a t
 million commands a second, against 1.37 and 1.48 on one thread. So `BacklogMeter` allows windows only after 8 MiB of long lists, and a
 restart compiles them on a scratch engine. The first backlog of a process can still lose the governor's initial credit of 400 ms.
 
+**By default a leader or follower uses one thread.** Its workers would get only the CPUs that polling threads leave, which the feeds and
+the other servers of the host share. They also inherit the engine thread's single CPU until the next placement, up to 250 ms later.
+One overloaded `growth.toml` run with live windows accepted 0.8 million commands a second, against 1.3-1.44 million in earlier runs, but it
+also had heavy steal and a change of the elections.
+
 ## Tests
 
 - `ParallelWindowTest` draws histories, window lengths, thread counts and assignments of markets. 180 more seeds passed once.
