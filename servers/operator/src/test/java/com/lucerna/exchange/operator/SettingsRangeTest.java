@@ -55,7 +55,8 @@ class SettingsRangeTest {
                 8192, 1 << 16, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000, 3000, 60_000,
                 250, 250, 0, 6);
 
-        assertThat(defaults.selectEngineThreadCount(role)).isEqualTo(isServing ? 1 : defaults.selectEngineThreadCount());
+        assertThat(defaults.selectEngineThreadCount(role))
+                .isEqualTo(isServing ? 1 : defaults.selectEngineThreadCount());
         assertThat(explicit.selectEngineThreadCount(role)).isEqualTo(6);
     }
 }
