@@ -93,6 +93,11 @@ public final class TlsCredentials {
     /** Reads a server's manifest file, and returns the latest manifest. No network delivers a further frame of a peer that it revokes. */
     public DeploymentManifest reloadManifest() {
         getRevocations().refreshEntries();
+        return getManifest();
+    }
+
+    /** Returns the result of a server's last reload, without blocking. */
+    public DeploymentManifest getManifest() {
         return getRevocations().findManifest().orElseThrow();
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
@@ -112,6 +113,26 @@ class ReplicatedRegistryTest {
 
         cluster.stopReplicas(cluster.getStored(1).isLeader() ? 2 : 1);
         assertThatThrownBy(cluster.client::getStatus).isInstanceOf(RegistryUnavailableException.class);
+    }
+
+    /** Its manifest may lack the move of another replica, whose old host would give it a second majority. */
+    @Test
+    void replicaWithAnOldManifestDoesNotVoteUntilItHasTheCurrentOne() throws IOException {
+        Path file = ManifestFile.getFile(cluster.deployment);
+        String oldText = Files.readString(file);
+        cluster.deployment.updateManifest(draft -> draft.suspendedNodes.add("gateway-0"));
+        String currentText = Files.readString(file);
+        startAndFundVault();
+        cluster.stopReplicas(2);
+
+        Files.writeString(file, oldText);
+        cluster.launchReplica(2);
+        LockSupport.parkNanos(2_000_000_000L);
+        assertThat(cluster.getStored(2).isReady()).isFalse();
+
+        Files.writeString(file, currentText);
+        cluster.waitUntil("replicaId=2 is ready", cluster.getStored(2)::isReady);
+        checkTransfers();
     }
 
     @Test

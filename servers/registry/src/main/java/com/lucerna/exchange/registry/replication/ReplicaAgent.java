@@ -111,7 +111,8 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
                 loop::wake);
         raft = new RaftCore(
                 config, log, links, this, BootClock.INSTANCE, SystemEpochClock.INSTANCE, new SecureRandom());
-        probes = new TermProbes(config, raft, links);
+        probes = new TermProbes(
+                config, raft, links, () -> credentials.getManifest().membershipVersion());
         preference = new LeaderPreference(replicaId, System.nanoTime());
         applier = new RecordApplier(
                 raft,
@@ -265,7 +266,13 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
 
     @Override
     public void onLinkOpened(int peerId) {
+        probes.sendFirstProbe(peerId);
         raft.onLinkOpened(peerId);
+    }
+
+    @Override
+    public boolean isMembershipOutdated() {
+        return probes.isMembershipOutdated();
     }
 
     @Override

@@ -8,8 +8,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks the other replicas for their terms, by which a leader knows that it may answer a read (Raft dissertation §6.4). The probes
@@ -20,14 +22,15 @@ final class TermProbes {
 
     private static final long IDLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A message is an int32 type, an int64 round, the sender's int64 term, and its int8 priority. No Raft header equals a type. */
+    /** A message is an int32 type, an int64 round, the sender's int64 term, int8 priority and int64 membership version. No Raft header equals a type. */
     private static final int REQUEST_TYPE = 0;
 
     private static final int REPLY_TYPE = 1;
     private static final int ROUND_OFFSET = 4;
     private static final int TERM_OFFSET = 12;
     private static final int PRIORITY_OFFSET = 20;
-    private static final int MESSAGE_BYTES = 21;
+    private static final int MEMBERSHIP_OFFSET = 21;
+    private static final int MESSAGE_BYTES = 29;
 
     private record Waiter(long term, long round, CompletableFuture<Boolean> result) {}
 
@@ -37,10 +40,13 @@ final class TermProbes {
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[MESSAGE_BYTES]);
     private final List<Waiter> waiters = new ArrayList<>();
     private final byte[] priorities;
+    private final LongSupplier membershipVersionSupplier;
+    private long maxPeerMembershipVersion;
     private long round;
     private long nextRoundNs = System.nanoTime();
 
-    TermProbes(RaftConfig config, RaftNode raft, RaftTransport transport) {
+    TermProbes(RaftConfig config, RaftNode raft, RaftTransport transport, LongSupplier membershipVersionSupplier) {
+        this.membershipVersionSupplier = membershipVersionSupplier;
         this.config = config;
         this.raft = raft;
         this.transport = transport;
@@ -63,6 +69,26 @@ final class TermProbes {
         priorities[replicaId] = (byte) Math.min(priority, Byte.MAX_VALUE);
     }
 
+    /** Sends the first message of a link, so that the peer has the membership version before any answer that can end its recovery. */
+    void sendFirstProbe(int peerId) {
+        sendMessage(peerId, REQUEST_TYPE, round);
+    }
+
+    boolean isMembershipOutdated() {
+        return maxPeerMembershipVersion > membershipVersionSupplier.getAsLong();
+    }
+
+    private void recordMembershipVersion(int peerId, long version) {
+        if (version > Math.max(maxPeerMembershipVersion, membershipVersionSupplier.getAsLong())) {
+            LoggerFactory.getLogger(TermProbes.class)
+                    .warn(
+                            "replicaId={} has a later manifest.toml, with membership_version={}; after a start, this replica votes only once its host has the current bundle",
+                            peerId,
+                            version);
+        }
+        maxPeerMembershipVersion = Math.max(maxPeerMembershipVersion, version);
+    }
+
     void sendProbes(long leaderTerm) {
         waiters.removeIf(
                 waiter -> waiter.term() != leaderTerm && waiter.result().complete(false));
@@ -79,6 +105,7 @@ final class TermProbes {
     boolean handleMessage(int peerId, DirectBuffer buffer, int offset, int length) {
         int type = length == MESSAGE_BYTES ? buffer.getInt(offset) : -1;
         if (type == REQUEST_TYPE) {
+            recordMembershipVersion(peerId, buffer.getLong(offset + MEMBERSHIP_OFFSET));
             sendMessage(peerId, REPLY_TYPE, buffer.getLong(offset + ROUND_OFFSET));
         } else if (type == REPLY_TYPE) {
             long repliedRound = buffer.getLong(offset + ROUND_OFFSET);
@@ -98,6 +125,7 @@ final class TermProbes {
         message.putLong(ROUND_OFFSET, messageRound);
         message.putLong(TERM_OFFSET, raft.getTerm());
         message.putByte(PRIORITY_OFFSET, priorities[config.nodeId()]);
+        message.putLong(MEMBERSHIP_OFFSET, membershipVersionSupplier.getAsLong());
         transport.sendControl(peerId, message, 0, MESSAGE_BYTES);
     }
 }
