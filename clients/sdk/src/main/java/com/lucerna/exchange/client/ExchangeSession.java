@@ -70,8 +70,8 @@ public final class ExchangeSession {
     private boolean isClosed;
     private boolean isFlushScheduled;
 
-    /** Whether the last unknown outcome had another cause than a gateway without a leader. */
-    private boolean isClusterSlow;
+    /** Whether the gateway has reported a lost majority since the last result or login. A delay alone never sets it. */
+    private boolean isMajorityLost;
 
     /** Whether this session has reported a request as unknown by itself, and has had no reply since. */
     private boolean isReplyOverdue;
@@ -327,10 +327,10 @@ public final class ExchangeSession {
         long nowMs = group.getNowMs();
         connector.runTimers(nowMs);
         Link link = connector.getLink();
-        long silenceMs = group.getPreviousCycleMs() - silenceStartMs;
+        long silenceMs = group.getPolledUntilMs() - silenceStartMs;
         if (link == null) {
             expireHeldRequests(nowMs - options.holdTimeoutMs());
-        } else if (group.getPreviousCycleMs() - monitor.getLastReceiveMs() > IDLE_TIMEOUT_MS) {
+        } else if (group.getPolledUntilMs() - monitor.getLastReceiveMs() > IDLE_TIMEOUT_MS) {
             connector.replaceLink("the gateway was silent for " + (nowMs - monitor.getLastReceiveMs()) + " ms");
         } else if (isAwaitingReply() && silenceMs > options.responseTimeoutMs()) {
             connector.replaceLink("the gateway was silent for " + silenceMs + " ms");
@@ -339,7 +339,7 @@ public final class ExchangeSession {
                 connector.sampleRequestAge(requests.getOldestSequence(), nowMs - requests.getOldestSubmitTimeMs());
             } else if (requests.hasWaiting()) {
                 // The window is full of requests whose outcome is unknown.
-                Refusal refusal = isClusterSlow ? Refusal.OVERLOADED : Refusal.NO_MAJORITY;
+                Refusal refusal = isMajorityLost ? Refusal.NO_MAJORITY : Refusal.OVERLOADED;
                 requests.refuseUnsent(
                         nowMs - options.holdTimeoutMs(), sequence -> listener.onRefused(sequence, refusal, 0));
             }
@@ -359,7 +359,6 @@ public final class ExchangeSession {
     private void reportOverdueRequests(long nowMs) {
         if (requests.reportSentAsUnknown(nowMs - options.holdTimeoutMs() - options.holdTimeoutMs() / 8)) {
             isReplyOverdue = true;
-            isClusterSlow = true;
         }
     }
 
@@ -379,7 +378,7 @@ public final class ExchangeSession {
             monitor.sendHeartbeat(link, group.readClockMs());
             scheduleFlush();
         }
-        long silenceMs = monitor.getSilenceMs(group.getPreviousCycleMs());
+        long silenceMs = monitor.getSilenceMs(group.getPolledUntilMs());
         connector.checkSilence(silenceMs, isAwaitingReply());
         if (hasSubscriptions && silenceMs >= options.responseTimeoutMs() && nowMs >= nextCutOffMs) {
             nextCutOffMs = nowMs + CUT_OFF_INTERVAL_MS;
@@ -406,6 +405,7 @@ public final class ExchangeSession {
             return;
         }
         accountId = reply.accountId();
+        isMajorityLost = false;
         isReplyOverdue = false;
         silenceStartMs = group.getNowMs();
         clock.addSample(reply.timeMs(), reply.requestTimeMs());
@@ -431,9 +431,8 @@ public final class ExchangeSession {
         if (streams.handleFrame(templateId, buffer, offset, length)) {
             return;
         }
-        // A gateway that cannot hear this client still sends heartbeats and stream notices. It may hold a read for
-        // longer
-        // than responseTimeoutMs, if a follower or an archive is slow, but never a request.
+        // A gateway that cannot hear this client still sends heartbeats and stream notices. It may hold a read
+        // for longer than responseTimeoutMs, if a follower or an archive is slow, but never a request.
         boolean isReply = templateId == HeartbeatReplyDecoder.TEMPLATE_ID
                 ? !requests.isAwaitingReply() && !isReplyOverdue
                 : templateId != HeartbeatDecoder.TEMPLATE_ID;
@@ -444,6 +443,7 @@ public final class ExchangeSession {
         switch (templateId) {
             case ResultDecoder.TEMPLATE_ID -> {
                 connector.handleService();
+                isMajorityLost = false;
                 ResultDecoder result = Messages.wrapDecoder(codecs.result, buffer, offset);
                 if (result.codeRaw() == ResultCode.EXPIRED.value()) {
                     clock.handleExpiry(result.timeMs());
@@ -460,8 +460,8 @@ public final class ExchangeSession {
                 for (int index = 0; index < unknown.count(); index++) {
                     requests.handleUnknown(unknown.firstSequence() + index);
                 }
-                isClusterSlow = unknown.isCutOff() == Flag.NO;
-                moveIfCutOff(unknown.isCutOff() == Flag.YES);
+                isMajorityLost = unknown.isCutOff() == Flag.YES;
+                moveIfCutOff(isMajorityLost);
             }
             case ReadReplyDecoder.TEMPLATE_ID -> {
                 connector.handleService();

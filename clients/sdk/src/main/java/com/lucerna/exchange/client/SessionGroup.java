@@ -32,7 +32,9 @@ public final class SessionGroup implements Agent {
     private final PriorityQueue<DelayedTask> delayedTasks =
             new PriorityQueue<>(Comparator.comparingLong(DelayedTask::dueMs));
     private long nowNs;
-    private long previousCycleMs;
+    private long roundStartMs;
+    private long previousRoundStartMs;
+    private long polledUntilMs;
     private long stallStartMs;
     private long stallEndMs;
     private long lastTimerNs;
@@ -49,6 +51,7 @@ public final class SessionGroup implements Agent {
         this.lastTimerNs = nowNs;
         context.setNowNs(nowNs);
         lastLogoutCheckMs = context.getNowMs();
+        roundStartMs = context.getNowMs();
     }
 
     /** Creates a session, which stays offline until {@link ExchangeSession#connect()}. */
@@ -60,10 +63,14 @@ public final class SessionGroup implements Agent {
 
     @Override
     public int doWork() {
-        previousCycleMs = getNowMs();
+        long previousCycleMs = getNowMs();
         nowNs = nanoClock.nanoTime();
         context.setNowNs(nowNs);
-        recordStall();
+        recordStall(previousCycleMs);
+        if (!network.isInRound()) {
+            previousRoundStartMs = roundStartMs;
+            roundStartMs = getNowMs();
+        }
         int workCount;
         try {
             workCount = flush() + network.poll() + eventBacklogs.deliverFrames();
@@ -75,6 +82,9 @@ public final class SessionGroup implements Agent {
     }
 
     private void runDueWork() {
+        if (!network.isInRound()) {
+            polledUntilMs = previousRoundStartMs;
+        }
         runTimers();
         if (getNowMs() - lastLogoutCheckMs >= TimeUnit.NANOSECONDS.toMillis(TIMER_PERIOD_NS)) {
             lastLogoutCheckMs = getNowMs();
@@ -86,7 +96,7 @@ public final class SessionGroup implements Agent {
     }
 
     /** Keeps the longest recent interval between two duty cycles, for its own duration and at most {@code MAX_CATCH_UP_MS}. */
-    private void recordStall() {
+    private void recordStall(long previousCycleMs) {
         long stallMs = stallEndMs - stallStartMs;
         if (getNowMs() - previousCycleMs >= stallMs || getNowMs() - stallEndMs > Math.min(stallMs, MAX_CATCH_UP_MS)) {
             stallStartMs = previousCycleMs;
@@ -155,9 +165,12 @@ public final class SessionGroup implements Agent {
         return context.getNowMs();
     }
 
-    /** Returns the start of the previous duty cycle. The first poll after a pause may miss what has arrived since then. */
-    long getPreviousCycleMs() {
-        return previousCycleMs;
+    /**
+     * Returns the time before which every arrived frame has been read, so that this thread's backlog is no gateway's silence.
+     * It lags by one round of the network, because the first round after a pause may miss what has arrived during it.
+     */
+    long getPolledUntilMs() {
+        return polledUntilMs;
     }
 
     /** Returns the time since which a frame of this duty cycle may have waited for the thread. */

@@ -30,6 +30,11 @@ final class ScriptedNetwork implements Network {
     /** As a socket yields a limited number of bytes in one poll. */
     int maxEventsPerPoll = Integer.MAX_VALUE;
 
+    /** As in a round over thousands of other sockets, which delivers nothing to these links. */
+    boolean isBacklogged;
+
+    private boolean isInRound;
+
     final class ScriptedLink implements Link {
         final InetSocketAddress address;
         private final LinkListener listener;
@@ -166,7 +171,16 @@ final class ScriptedNetwork implements Network {
     }
 
     @Override
+    public boolean isInRound() {
+        return isInRound;
+    }
+
+    @Override
     public int poll() {
+        isInRound = isBacklogged;
+        if (isInRound) {
+            return 0;
+        }
         int eventCount = 0;
         for (Runnable event; eventCount < maxEventsPerPoll && (event = events.poll()) != null; eventCount++) {
             event.run();

@@ -143,6 +143,11 @@ public final class EpollNetwork implements Network {
         }
     }
 
+    @Override
+    public boolean isInRound() {
+        return readyQueue.isInRound();
+    }
+
     /** Closes every link and listening socket. No listener is called afterwards. */
     @Override
     public void close() {

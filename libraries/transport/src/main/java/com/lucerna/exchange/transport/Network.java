@@ -27,6 +27,11 @@ public interface Network extends AutoCloseable {
     /** Delivers waiting events without blocking, and returns their count. */
     int poll();
 
+    /** Returns whether the last {@link #poll()} left ready sockets unread. Later polls finish that round before they start the next. */
+    default boolean isInRound() {
+        return false;
+    }
+
     @Override
     void close();
 }

@@ -148,9 +148,15 @@ final class AdmissionControl {
                 : RefusalReason.NO_MAJORITY;
     }
 
-    /** Returns whether something that arrived at {@code receiveTimeNs} may no longer wait for a leader. */
+    /**
+     * Returns whether something that arrived at {@code receiveTimeNs} may no longer wait for a leader. A silence that the leader's
+     * recent delays explain does not count: an abandoned login could still execute, and end the client's other connection.
+     */
     boolean isHoldExpired(long receiveTimeNs, long nowNs) {
-        return isMajorityLost() || (nowNs - receiveTimeNs >= holdTimeoutNs && cluster.findLeader() == null);
+        return isMajorityLost()
+                || (nowNs - receiveTimeNs >= holdTimeoutNs
+                        && cluster.findLeader() == null
+                        && cluster.getMajoritySilenceNs() >= OperatorLink.SILENCE_THRESHOLD_NS);
     }
 
     /** Returns why the cluster cannot take commands of this class now, or null if it can. */

@@ -189,6 +189,23 @@ class ReleaseGateTest {
     }
 
     @Test
+    void sendsNoCutOffAfterTheLeadersLateReportOfACommonStall() {
+        TestClient otherClient = fixture.logIn(2, 0);
+        client.sendRequests(1, ORDER);
+        fixture.isDiskStalled = true;
+        fixture.leader.sendResults(client, 1);
+        fixture.advance(310);
+        assertThat(client.takeReceived()).containsExactly(CUT_OFF);
+        fixture.leader.isLogStalled = true;
+        fixture.advance(60);
+
+        otherClient.sendRequests(1, ORDER);
+        fixture.advance(100);
+
+        assertThat(otherClient.takeReceived()).isEmpty();
+    }
+
+    @Test
     void doesNotTakeItsOwnPauseForAStalledDisk() {
         client.sendRequests(1, ORDER);
         fixture.isDiskStalled = true;

@@ -211,6 +211,25 @@ class SessionTest {
     }
 
     @Test
+    void keepsALoginThroughASilenceThatTheLeadersRecentDelaysExplain() {
+        MemoryNetwork.MemoryLink leaderLink = fixture.leader.orderLink;
+        var client = new TestClient(fixture);
+        client.send(client.encodeLogin(ShardFixture.KEY));
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+
+        for (int pauseMs : new int[] {250, 250, 400}) {
+            fixture.leader.isFrozen = true;
+            fixture.advance(pauseMs);
+            fixture.leader.isFrozen = false;
+            fixture.advance(60);
+        }
+
+        assertThat(leaderLink.isReset).isFalse();
+        fixture.acceptLogin(client, 1, 0);
+        assertThat(client.takeReceived()).containsExactly("login ACCEPTED");
+    }
+
+    @Test
     void neitherRefusesNorRepeatsALoginWhoseOutcomeIsUnknown() {
         MemoryNetwork.MemoryLink silentLink = fixture.leader.orderLink;
         TestClient client = sendLoginIntoPartition();

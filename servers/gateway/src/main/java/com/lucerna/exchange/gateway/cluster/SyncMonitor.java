@@ -97,7 +97,8 @@ final class SyncMonitor {
             ownWaitNs += isLogStalled ? 0 : elapsedNs;
         }
         if (!isDiskFailed()) {
-            stallNs = ownWaitNs;
+            // The leader's report can be late, so the wait before it may belong to the common stall too.
+            stallNs = isLogStalled ? 0 : ownWaitNs;
             if (isDiskFailed()) {
                 LOGGER.warn(
                         "shard={} stops serving, because the data directory's disk has not synced the watermark",
