@@ -41,6 +41,20 @@ the commands, so execution cannot be more than 4.3 times as fast as on one threa
 In the log of an overloaded cluster, with about 130 commands in a batch, 89.7% of the commands ran in windows. The others shared a
 batch with another input (8.6%) or another command (1.4%), were in a short list (0.2%), or met a session's exception (0.1%).
 
+**The goals for a cluster's log are missed.** The table's gain has not been shown through the whole pipeline. These are single runs, and
+no log with client order ids was timed:
+
+| Run | 1 thread | Several threads | Note |
+| --- | --- | --- | --- |
+| `lucerna replay` of `restart.toml`, idle machine, millions a second | 1.23 | 1.38, 1.21 on 8 | An entry has 4.5 commands. 56% were serial for `stale_prices`, because the log spans two outages |
+| `resume_s` of `restart.toml`, idle machine | 31, 21 | 21, 21 on 8 | |
+| Lag of `catch-up.toml` in s, idle machine | 6.3 | 9.7 on 8 | Neither caught up with 1 million a second |
+| `lucerna replay` for 5 s with a load average of 82, millions a second | 0.77 | 0.65 on 8 | The governor kept 80% serial |
+| `hot-market` with the governor, for 5 s on 4 CPUs, millions a second | 0.93, 0.88, 0.93 | 0.74, 0.81, 0.87 on 4 | The median list takes the same time; the slowest took 150-505 ms instead of 37-40 |
+
+So **the worst case is slower than one thread**, by 0.3 to 1.1 s in those runs. The next steps are windows during the grace period after an
+outage, and a profile of the pipeline on a log with short entries.
+
 **The goal for one thread is missed.** One alternating run on a loaded machine gave 1.08 of b9a7f895's time, against 1.05 before this
 work, isolated margin and the new stops. Position arrays and direct order ids were not built.
 
