@@ -22,3 +22,8 @@ Price candles share the table of trade candles. A new `HistoryKind` was the firs
 does not expect an unknown kind. The series is therefore the high byte of the interval, which those releases reject as out of range.
 The index's progress row records when sampling began. An earlier release rewrites that row without the field, so a return to it
 also shows as a gap, and no candle is served with samples missing.
+
+## Independent test (model-labelled)
+
+Over four minutes of trading, with four rounds of a killed gateway, a paused gateway, a paused archive and a killed leader, all seven final events equalled the REST candles.
+A client that is disconnected at a period's end gets no final event for it. The changed conformance and CCXT scenarios are as strict as before.

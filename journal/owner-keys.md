@@ -31,3 +31,19 @@ matching thread verifies the signature itself, so starved threads cannot stall i
 
 - A web call that an Ed25519 key signs is verified on the connection's thread, which also serves orders. A gateway's limit of 6,000 a second leaves that thread about half of its time.
 - Whoever owns money can open many accounts in turn, by claiming it and being funded again. That is limited only by the range of ids.
+
+## Independent test (model-labelled)
+
+On real processes, a withdrawal that was sent four times at once to two gateways executed once, and again had no effect after a `restore` that lost nothing. Signatures for another account, exchange or action,
+nonces outside the window and bad amounts were refused. Of 563 requests for a proof across four deaths of the registry's first replica and of operators, four got no reply, and two went back to an earlier epoch.
+A `restore` that loses owners' requests, and `--accept-loss`, were not run on processes.
+
+| Find, from reading the code | Fix |
+| --- | --- |
+| A full token bucket admitted a frame of 256 signed requests: about 10 ms of verification, calculated, before any later order | A frame may have 8 |
+| The matching thread waited 300 microseconds for a verification that no thread had begun | It verifies that one at once |
+| `--accept-loss` with a receipt older than the credited deposits skipped too few ids, so a new key's deposit could go to a lost owner's account | It then skips 50,000 more. That is an estimate |
+
+Still open: an owner whose first funding is lost in that way keeps the account, but cannot deposit to it or open it in the trading page.
+
+Changed tests: `RandomHistory`, `DifferentialTest` and `ComparingExecutor` only gained inputs and checks. `AdministrationScenarioTest` had lost its ids above 30 million, and now reaches 65 million.

@@ -18,3 +18,9 @@
 
 From Chromium, on the demo at a load average of about 100, the medians of 21 calls were 24 ms for `klines`, 32 ms for `markPriceKlines`, and 11 to 16 ms for
 `fundingInfo`, `insuranceBalance` and `gateways`. That history had only two minutes of candles.
+
+## Independent test (model-labelled)
+
+Two faults are fixed, each with a scenario that failed before. The pending request of a closed tab waited for a reload of another. Without the registry, a reloaded page
+could neither withdraw nor revoke a key, and a pending deposit blocked both. A clock that is an hour ahead and bad amounts were handled correctly.
+A tab now also reloads when another removes the key, which has no scenario.
