@@ -25,6 +25,8 @@ public record HandoffPlan(
         boolean adoptsState) {
     public static final int ENCODED_BYTES = 24 + OutputChain.HASH_BYTES;
 
+    private static final int ADOPTION_BIT = 1 << 31;
+
     /** The plan of a state in {@link HandoffPhase#NONE}. */
     public static final HandoffPlan NONE = new HandoffPlan(0, 0, 0, 0, "00".repeat(OutputChain.HASH_BYTES));
 
@@ -47,18 +49,17 @@ public record HandoffPlan(
                 buffer.getLong(offset, LITTLE_ENDIAN),
                 buffer.getLong(offset + 8, LITTLE_ENDIAN),
                 buffer.getInt(offset + 16, LITTLE_ENDIAN),
-                buffer.getShort(offset + 20, LITTLE_ENDIAN),
+                buffer.getInt(offset + 20, LITTLE_ENDIAN) & ~ADOPTION_BIT,
                 HexFormat.of().formatHex(digest),
-                buffer.getShort(offset + 22, LITTLE_ENDIAN) != 0);
+                (buffer.getInt(offset + 20, LITTLE_ENDIAN) & ADOPTION_BIT) != 0);
     }
 
-    /** Writes {@link #ENCODED_BYTES}: the ids, the epoch and the generation, an int16 rules version, an int16 {@code adoptsState}, and the digest. */
+    /** Writes {@link #ENCODED_BYTES}: the components in order, with {@code adoptsState} as the high bit of the rules version. */
     public void encode(MutableDirectBuffer buffer, int offset) {
         buffer.putLong(offset, announcementId, LITTLE_ENDIAN);
         buffer.putLong(offset + 8, handoffEpoch, LITTLE_ENDIAN);
         buffer.putInt(offset + 16, generation, LITTLE_ENDIAN);
-        buffer.putShort(offset + 20, (short) Math.min(rulesVersion, Short.MAX_VALUE), LITTLE_ENDIAN);
-        buffer.putShort(offset + 22, (short) (adoptsState ? 1 : 0), LITTLE_ENDIAN);
+        buffer.putInt(offset + 20, (rulesVersion & ~ADOPTION_BIT) | (adoptsState ? ADOPTION_BIT : 0), LITTLE_ENDIAN);
         buffer.putBytes(offset + 24, HexFormat.of().parseHex(membershipDigest));
     }
 }

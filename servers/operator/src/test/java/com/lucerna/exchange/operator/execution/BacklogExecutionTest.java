@@ -119,7 +119,7 @@ final class BacklogExecutionTest {
         return prefixes;
     }
 
-    /** The engine outputs each batch's inputs and log time, and megabytes at eight consecutive positions. */
+    /** The engine outputs each batch's inputs and log time, and megabytes at eight consecutive positions of each thousand. */
     private StateMachine createMachine() {
         Engine delegate = Engines.createEngine(
                 LeaderFixture.createSpec().createGenesis(), (_, _, _) -> false, RulesVersion.CURRENT);
@@ -131,7 +131,7 @@ final class BacklogExecutionTest {
                         var output = (OutputBuffer) arguments[5];
                         output.appendBytes((DirectBuffer) arguments[2], (int) arguments[3], (int) arguments[4]);
                         var trailer = new UnsafeBuffer(
-                                new byte[(long) arguments[0] / 8 == 400 ? LARGE_OUTPUT_BYTES : Long.BYTES]);
+                                new byte[(long) arguments[0] % 1_000 < 8 ? LARGE_OUTPUT_BYTES : Long.BYTES]);
                         trailer.putLong(0, (long) arguments[1]);
                         output.appendBytes(trailer, 0, trailer.capacity());
                         yield null;
