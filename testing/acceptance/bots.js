@@ -150,8 +150,16 @@ export class Bots {
     await assert.rejects(bot.setLeverage(2, SYMBOL), hasCode(-4161));
     await assert.rejects(bot.addMargin(SYMBOL, 800), hasCode(-4050));
     await assert.rejects(bot.reduceMargin(SYMBOL, 1), hasCode(-4051));
-    assert.equal((await bot.addMargin(SYMBOL, 30)).status, "ok");
-    await bot.reduceMargin(SYMBOL, 10);
+    const addition = bot.sign("positionMargin", "fapiPrivate", "POST", { symbol, type: 1, amount: 30 });
+    for (let count = 0; count < 2; count++) {
+      assert.equal((await fetch(addition.url, addition)).status, 200);
+      assert.equal((await bot.reduceMargin(SYMBOL, 10, { clientTranId: "removal" })).status, "ok");
+    }
+    await assert.rejects(bot.addMargin(SYMBOL, 1, { clientTranId: "removal" }), hasCode(-1130));
+    const reader = await this.connectClient(await this.deployment.createAccount("read"), 0);
+    await reader.setLeverage(50, SYMBOL);
+    await reader.fapiPrivatePostMarginType({ symbol, marginType: "CROSSED" });
+    await assert.rejects(reader.setLeverage(2, SYMBOL), hasCode(-2015));
     assert.match(await this.deployment.run("account", ...options), /ETHUSDT +ISOLATED +3 +220\.0+ +220\.0+ +20\.0+/);
   }
 

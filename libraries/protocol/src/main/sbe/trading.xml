@@ -358,10 +358,12 @@
     <field name="marginMode" id="2" type="MarginMode"/>
   </sbe:message>
 
-  <!-- Moves cash to an isolated position, or with a negative amount from it. The Result value is the position's cash. -->
+  <!-- Moves cash to an isolated position, or with a negative amount from it. The Result value is the position's cash.
+       An optional clientTransferId works as in Transfer, and shares its ids. -->
   <sbe:message name="AdjustMargin" id="43" sinceVersion="4">
     <field name="marketId" id="1" type="uint16"/>
     <field name="amount" id="2" type="int64"/>
+    <data name="clientTransferId" id="3" type="ShortText"/>
   </sbe:message>
 
   <!-- ===== Commands of an owner (44-49), which is a trader's account that is no sub-account. With INVALID_PARAMETER, the

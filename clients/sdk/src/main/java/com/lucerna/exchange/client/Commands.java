@@ -240,11 +240,17 @@ public final class Commands {
                 .marginMode(mode));
     }
 
-    /** Moves {@code amount} cash units to an isolated position, or a negative one from it. The result's value is the position's cash. */
-    public Commands adjustMargin(int marketId, long amount) {
+    /**
+     * Moves {@code amount} cash units to an isolated position, or a negative one from it. The result's value is the position's cash.
+     *
+     * @param clientTransferId unless it is empty, a repeat from any session within 10 minutes moves nothing
+     */
+    public Commands adjustMargin(int marketId, long amount, String clientTransferId) {
         return append(list.begin(new AdjustMarginEncoder())
                 .marketId(checkMarketId(marketId))
-                .amount(amount));
+                .amount(amount)
+                .clientTransferId(
+                        WireFields.checkText("clientTransferId", clientTransferId, Limits.MAX_CLIENT_ORDER_ID_LENGTH)));
     }
 
     /** Acts on the listen key of the session's API key, as the web API does. It needs rules version 5. */

@@ -153,7 +153,7 @@ final class Collusion implements AutoCloseable {
                                 marketId, draws.drawChance(0.85) ? MarginMode.ISOLATED : MarginMode.CROSS),
                         Commands.encodeLeverage(marketId, draws.pickOne(0, 0, 0, 1, 3, 25)))
                 : LongStream.iterate(1L << 42, amount -> amount > 0, amount -> amount / 2)
-                        .mapToObj(amount -> Commands.encodeAdjustMargin(marketId, sign * amount))
+                        .mapToObj(amount -> Commands.encodeAdjustMargin(marketId, sign * amount, ""))
                         .toList();
         driver.executeInputs(driver.encodeNextRequests(draws.pickElement(colluderIds), commands));
     }

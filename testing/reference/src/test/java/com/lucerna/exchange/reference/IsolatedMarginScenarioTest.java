@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -24,6 +25,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Chosen leverage and isolated margin, at an initial margin rate of 10% and without fees unless stated. */
 final class IsolatedMarginScenarioTest extends ScenarioSupport {
@@ -148,6 +151,20 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void aRepeatedAdjustmentMovesNothing() {
+        isolateMarket(A, 5);
+        executeTrade(A, B, 10, 100);
+        assertThat(adjustMargin(A, 5_000, "first")).isEqualTo(ResultCode.OK);
+        assertThat(adjustMargin(A, -20, "second")).isEqualTo(ResultCode.OK);
+        assertThat(adjustMargin(A, -20, "second")).isEqualTo(ResultCode.OK);
+        ResultDecoder repeat = driver.sendCommand(A, Commands.encodeAdjustMargin(1, convertToCash(5_000), "first"));
+        assertThat(repeat.value()).as("the first result's value").isEqualTo(convertToCash(5_200));
+        assertThat(adjustMargin(A, 1, "first")).isEqualTo(ResultCode.ALREADY_EXISTS);
+        assertThat(adjustMargin(A, 1, "a b")).isEqualTo(ResultCode.INVALID_PARAMETER);
+        assertThat(getIsolatedCash(A)).isEqualTo(convertToCash(5_180));
+    }
+
+    @Test
     void aGainReturnsOnlyAfterItsHold() {
         isolateMarket(A, 2);
         executeTrade(A, B, 10, 100);
@@ -167,6 +184,52 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
         assertThat(Output.selectMessages(outputs, MarginEventDecoder.class))
                 .extracting(MarginEventDecoder::amount)
                 .containsExactly(convertToCash(-500), convertToCash(-40));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HALTED", "CANCEL_ONLY"})
+    void theMarginOfAnOrderCancelledInAPauseReturnsAfterIt(MarketMode mode) {
+        isolateMarket(A, 5);
+        executeTrade(A, B, 10, 100);
+        placeOrder(A, Side.BUY, 100, 99);
+        driver.administerExchange(Commands.encodeMarketMode(1, mode));
+        driver.drainPendingWork();
+        driver.sendCommand(A, Commands.encodeMassCancel(0, SideFilter.BOTH));
+        driver.drainPendingWork();
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+        reportPrice(1, 100);
+        driver.drainPendingWork();
+        assertThat(getIsolatedCash(A)).isEqualTo(convertToCash(200));
+    }
+
+    @Test
+    void theMarginOfAnOrderCancelledAfterAnOutageReturnsWithTheNextPrice() {
+        isolateMarket(A, 5);
+        executeTrade(A, B, 10, 100);
+        placeOrder(A, Side.BUY, 100, 99);
+        driver.advanceTime(600_000);
+        driver.drainPendingWork();
+        driver.sendCommand(A, Commands.encodeMassCancel(0, SideFilter.BOTH));
+        driver.drainPendingWork();
+        reportPrice(1, 100);
+        driver.drainPendingWork();
+        assertThat(getIsolatedCash(A)).isEqualTo(convertToCash(200));
+    }
+
+    @Test
+    void theCashLeftByALiquidationReturns() {
+        isolateMarket(A, 10);
+        executeTrade(A, B, 10, 100);
+        for (int price = 99; price >= 95; price--) {
+            reportPrice(1, price);
+            driver.drainPendingWork();
+        }
+        placeOrder(B, Side.BUY, 10, 94.5);
+        reportPrice(1, 94.5);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isZero();
+        assertThat(getIsolatedCash(A)).isZero();
+        assertThat(getCash(A)).isGreaterThan(convertToCash(9_900));
     }
 
     @Test
@@ -211,6 +274,24 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void manyOwnersDrawOnlyTheDefaultCapThroughRepeatedGaps() {
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(10_000));
+        List<Integer> accountIds = IntStream.range(100, 220).boxed().toList();
+        driver.createTraders(accountIds, convertToCash(1_500));
+        accountIds.forEach(accountId -> isolateMarket(accountId, 10));
+        for (int gapIndex = 0, price = 100; gapIndex < 3; gapIndex++) {
+            for (int accountId = 100 + 40 * gapIndex; accountId < 140 + 40 * gapIndex; accountId += 2) {
+                executeTrade(accountId, accountId + 1, 9_000 / price, price);
+            }
+            price /= 2;
+            reportPrice(1, price);
+            driver.drainPendingWork();
+            assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(20 * (gapIndex + 1));
+            assertThat(driver.queryExchange().insuranceCash()).isEqualTo(convertToCash(5_000));
+        }
+    }
+
+    @Test
     void noInputNamesAnIsolatedAccount() {
         isolateMarket(A, 2);
         int isolatedId = Limits.MAX_ACCOUNT_ID + 1;
@@ -242,7 +323,11 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
     }
 
     private ResultCode adjustMargin(int accountId, double amount) {
-        return driver.sendCommand(accountId, Commands.encodeAdjustMargin(1, convertToCash(amount)))
+        return adjustMargin(accountId, amount, "");
+    }
+
+    private ResultCode adjustMargin(int accountId, double amount, String clientTransferId) {
+        return driver.sendCommand(accountId, Commands.encodeAdjustMargin(1, convertToCash(amount), clientTransferId))
                 .code();
     }
 

@@ -3,11 +3,13 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.Queries;
 import java.util.ArrayList;
@@ -62,6 +64,19 @@ final class PositionStopScenarioTest extends ScenarioSupport {
         driver.drainPendingWork();
         assertThat(getPositionLots(A)).isZero();
         assertThat(takeCancelReasons()).containsExactly(OrderReason.POSITION_CLOSED);
+    }
+
+    @Test
+    void aSettlementEndsTheTiedStopOfAnIsolatedPositionAndReturnsItsCash() {
+        createTrader(D, 1_000);
+        driver.sendCommand(D, Commands.encodeMarginMode(1, MarginMode.ISOLATED));
+        executeTrade(D, B, 10, 100);
+        assertThat(driver.sendCommand(D, createExit(TriggerKind.MARK_AT_OR_BELOW, 95, this::setClosePosition).encodeCommand()).code())
+                .isEqualTo(ResultCode.OK);
+        driver.administerExchange(Commands.encodeSettleMarket(1, convertToTicks(94)));
+        driver.drainPendingWork();
+        assertThat(driver.queryAccount(D).openOrderCount()).isZero();
+        assertThat(driver.queryAccount(D).withdrawable()).isEqualTo(convertToCash(940));
     }
 
     @Test

@@ -10,6 +10,7 @@ import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import java.math.BigDecimal;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code lucerna margin}. */
@@ -80,9 +81,12 @@ public final class MarginCommand implements Subcommand {
         @Parameters(index = "1", paramLabel = "AMOUNT", converter = OrderCommand.PositiveDecimalConverter.class)
         private BigDecimal amount = BigDecimal.ZERO;
 
+        @Option(names = "--client-id", paramLabel = "TEXT", description = "A repeat within 10 minutes moves nothing.")
+        private String clientTransferId = "";
+
         final int adjustMargin(ExchangeClient client, int sign) {
             CommandResult result = client.execute(
-                    new Commands().adjustMargin(readMarketId(client), sign * Decimals.toCashUnits(amount)));
+                    new Commands().adjustMargin(readMarketId(client), sign * Decimals.toCashUnits(amount), clientTransferId));
             return reportResult(
                     result, "isolated_cash=" + toCashAmount(result.value()).toPlainString());
         }

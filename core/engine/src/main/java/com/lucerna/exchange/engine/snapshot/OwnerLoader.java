@@ -23,8 +23,10 @@ final class OwnerLoader {
         buffer.checkField(state.markets.findMarket(marketId) != null, "marketId", marketId);
         long setting = state.marginSettings.claimSetting(accountId, marketId);
         buffer.checkField(isolatedId == MarginSettingRecord.ISOLATED_ID.get(setting), "isolatedId", isolatedId);
+        int deferral = MarginSettingRecord.RELEASE_DEFERRAL.get(source);
+        buffer.checkField(deferral <= MarginSettingRecord.AWAITS_MARKET, "releaseDeferral", deferral);
+        state.marginSettings.setReleaseDeferral(setting, deferral);
         MarginSettingRecord.CODEC.copyFields(source, setting);
-        state.marginSettings.setReleaseDeferred(setting, MarginSettingRecord.IS_RELEASE_DEFERRED.get(source) != 0);
         state.marginSettings.addIsolatedCash(isolatedId, state.accounts.getCash(isolatedId));
     }
 

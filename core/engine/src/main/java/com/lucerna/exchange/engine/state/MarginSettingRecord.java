@@ -27,11 +27,16 @@ public final class MarginSettingRecord {
 
     public static final Field.Uint8 IS_ISOLATED = LAYOUT.addUint8("isIsolated");
 
-    /** Whether the release of the isolated account's cash is repeated after the gain hold. */
-    public static final Field.Uint8 IS_RELEASE_DEFERRED = LAYOUT.addUint8("isReleaseDeferred");
+    /** What the release of the isolated account's cash awaits before it is repeated. */
+    public static final Field.Uint8 RELEASE_DEFERRAL = LAYOUT.addUint8("releaseDeferral");
+
+    public static final int NOT_DEFERRED = 0;
+    public static final int AWAITS_HOLD_END = 1;
+    /** It awaits both the end of any gain hold and a live market whose mark is not outdated. */
+    public static final int AWAITS_MARKET = 2;
 
     public static final RecordCodec CODEC = new RecordCodec(
-            List.of(ISOLATED_ID, ACCOUNT_ID, MARKET_ID, LEVERAGE, ADDED_MARGIN, IS_ISOLATED, IS_RELEASE_DEFERRED));
+            List.of(ISOLATED_ID, ACCOUNT_ID, MARKET_ID, LEVERAGE, ADDED_MARGIN, IS_ISOLATED, RELEASE_DEFERRAL));
 
     private MarginSettingRecord() {}
 

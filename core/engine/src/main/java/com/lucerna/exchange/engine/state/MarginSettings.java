@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 
@@ -19,8 +20,8 @@ public final class MarginSettings {
     /** The isolated accounts that have had an order event or a fill since the last release. It is empty between commands. */
     public final IdSet changedIds;
 
-    /** The isolated accounts with {@link MarginSettingRecord#IS_RELEASE_DEFERRED}. */
-    public final IdSet deferredIds;
+    /** The isolated ids with a {@link MarginSettingRecord#RELEASE_DEFERRAL}. The key is (the awaited market's id or 0, isolated id). */
+    public final SortedIndex deferredReleases;
 
     private final AccountState accounts;
     private final IdSet holderIds;
@@ -32,7 +33,7 @@ public final class MarginSettings {
         this.accounts = accounts;
         table = new Table(store, MarginSettingRecord.LAYOUT, EngineLimits.MAX_MARGIN_SETTINGS);
         changedIds = new IdSet(store, "changed isolated ids", EngineLimits.MAX_ISOLATED_ID);
-        deferredIds = new IdSet(store, "deferred isolated ids", EngineLimits.MAX_ISOLATED_ID);
+        deferredReleases = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS));
         holderIds = new IdSet(store, "holder ids", EngineLimits.MAX_ID);
         settingByKey = new HashIndex(store, "margin setting index", EngineLimits.MAX_MARGIN_SETTINGS);
         hashSeed = store.getHashSeed();
@@ -139,14 +140,23 @@ public final class MarginSettings {
         return table.findRecord(MarginSettingRecord.NEXT.get(setting));
     }
 
-    public void setReleaseDeferred(long setting, boolean isDeferred) {
-        table.prepareWrite(setting);
-        MarginSettingRecord.IS_RELEASE_DEFERRED.set(setting, isDeferred ? 1 : 0);
-        if (isDeferred) {
-            deferredIds.addId(MarginSettingRecord.ISOLATED_ID.get(setting));
-        } else {
-            deferredIds.removeId(MarginSettingRecord.ISOLATED_ID.get(setting));
+    /** Sets {@link MarginSettingRecord#RELEASE_DEFERRAL}. */
+    public void setReleaseDeferral(long setting, int deferral) {
+        int isolatedId = MarginSettingRecord.ISOLATED_ID.get(setting);
+        if (MarginSettingRecord.RELEASE_DEFERRAL.get(setting) != MarginSettingRecord.NOT_DEFERRED) {
+            deferredReleases.removeEntry(getAwaitedMarketId(setting), isolatedId);
         }
+        table.prepareWrite(setting);
+        MarginSettingRecord.RELEASE_DEFERRAL.set(setting, deferral);
+        if (deferral != MarginSettingRecord.NOT_DEFERRED) {
+            deferredReleases.addEntry(getAwaitedMarketId(setting), isolatedId, isolatedId);
+        }
+    }
+
+    private static int getAwaitedMarketId(long setting) {
+        return MarginSettingRecord.RELEASE_DEFERRAL.get(setting) == MarginSettingRecord.AWAITS_MARKET
+                ? MarginSettingRecord.MARKET_ID.get(setting)
+                : 0;
     }
 
     /** Returns the cash of all isolated accounts of the holder. */

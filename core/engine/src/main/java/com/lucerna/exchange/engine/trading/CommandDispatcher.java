@@ -206,7 +206,7 @@ final class CommandDispatcher {
             case SetMarginModeDecoder.TEMPLATE_ID ->
                 marginCommands.setMarginMode(accountId, input.wrapDecoder(new SetMarginModeDecoder(), message));
             case AdjustMarginDecoder.TEMPLATE_ID ->
-                marginCommands.adjustMargin(accountId, input.wrapDecoder(new AdjustMarginDecoder(), message));
+                ownerCommands.adjustMargin(accountId, message, marginCommands);
             case WithdrawDecoder.TEMPLATE_ID ->
                 ledger.withdrawCash(
                         state.accounts.getAccount(accountId),

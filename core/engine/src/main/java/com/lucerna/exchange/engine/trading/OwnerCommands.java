@@ -13,12 +13,14 @@ import com.lucerna.exchange.engine.state.Owners;
 import com.lucerna.exchange.engine.state.RiskControlRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.account.MarginCommands;
 import com.lucerna.exchange.engine.trading.market.InvalidParameterException;
 import com.lucerna.exchange.engine.trading.order.OrderRemover;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
@@ -155,6 +157,17 @@ final class OwnerCommands {
             }
             return code;
         });
+    }
+
+    /** A margin adjustment is a transfer within one account, which may be a sub-account. */
+    ResultCode adjustMargin(int accountId, long message, MarginCommands marginCommands) {
+        AdjustMarginDecoder command = input.wrapDecoder(new AdjustMarginDecoder(), message);
+        int idLength = command.clientTransferIdLength();
+        if (idLength > 0 && input.loadClientOrderId(message) == NO_RECORD) {
+            result.setInvalidFieldId(AdjustMarginDecoder.clientTransferIdId());
+            return ResultCode.INVALID_PARAMETER;
+        }
+        return executeOnce(accountId, message, idLength, () -> marginCommands.adjustMargin(accountId, command));
     }
 
     /** Runs {@code action} unless the client id that ends {@code message} has had a success, whose result it then repeats. */

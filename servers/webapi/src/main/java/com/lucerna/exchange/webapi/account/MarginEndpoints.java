@@ -15,6 +15,7 @@ import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -41,7 +42,8 @@ public final class MarginEndpoints {
                             account,
                             ticket,
                             new Commands().setLeverage(market.getId(), (int) leverage),
-                            leverage == brackets.getMaxLeverage(),
+                            market,
+                            margin -> brackets.getLeverage(margin.leverage()) == leverage,
                             Map.of(
                                     ResultCode.INVALID_PARAMETER, ApiException.BAD_LEVERAGE,
                                     ResultCode.INSUFFICIENT_MARGIN, ApiException.LEVERAGE_NEEDS_MARGIN,
@@ -58,7 +60,8 @@ public final class MarginEndpoints {
                         account,
                         ticket,
                         new Commands().setMarginMode(market.getId(), mode),
-                        mode == MarginMode.CROSS,
+                        market,
+                        margin -> margin.mode() == mode,
                         Map.of()))
                 .thenApply(_ -> createSuccessReply());
     }
@@ -71,13 +74,19 @@ public final class MarginEndpoints {
             throw new ApiException(
                     ApiException.BAD_PARAMETER, "amount=" + parameters.getText("amount") + " is not positive.");
         }
+        String clientId = OwnerCalls.getClientId(parameters, "clientTranId");
         return catalog.resolveMarket(parameters.getText("symbol"))
                 .thenCompose(market -> executeCommand(
                         account,
                         ticket,
-                        new Commands().adjustMargin(market.getId(), isAddition ? amount : -amount),
-                        /* selectsDefault= */ false,
+                        new Commands().adjustMargin(market.getId(), isAddition ? amount : -amount, clientId),
+                        market,
+                        _ -> false,
                         Map.of(
+                                ResultCode.INVALID_PARAMETER,
+                                ApiException.BAD_PARAMETER,
+                                ResultCode.ALREADY_EXISTS,
+                                ApiException.BAD_PARAMETER,
                                 ResultCode.INSUFFICIENT_FUNDS,
                                 isAddition
                                         ? ApiException.INSUFFICIENT_CROSS_BALANCE
@@ -99,27 +108,32 @@ public final class MarginEndpoints {
                 })));
     }
 
-    /** Earlier rules have only the default setting, so a command that {@code selectsDefault} succeeds there without being sent. */
+    /** A command that selects the setting in force also succeeds under earlier rules, which have only the default, and for a read-only key. */
     private static CompletableFuture<Boolean> executeCommand(
             WebAccount account,
             Ticket ticket,
             Commands command,
-            boolean selectsDefault,
+            Market market,
+            Predicate<AccountState.Margin> selectsSetting,
             Map<ResultCode, Integer> errorCodes) {
         return account.session.readStatistics().thenCompose(exchange -> {
             if (exchange.rulesVersion() >= MIN_RULES_VERSION) {
                 return ticket.submitInOrder(() -> account.matchingCommands.submitCommand(command))
-                        .thenApply(result -> {
-                            if (!result.isOk()) {
-                                Integer code = errorCodes.get(result.code());
+                        .thenCompose(result -> result.code() == ResultCode.NOT_PERMITTED
+                                ? account.session.readAccount().thenApply(state ->
+                                        selectsSetting.test(state.getMargin(market.getId())) ? ResultCode.OK : result.code())
+                                : CompletableFuture.completedFuture(result.code()))
+                        .thenApply(resultCode -> {
+                            if (resultCode != ResultCode.OK) {
+                                Integer code = errorCodes.get(resultCode);
                                 throw code == null
-                                        ? ApiException.fromResultCode(result.code())
-                                        : new ApiException(code, result.code().name());
+                                        ? ApiException.fromResultCode(resultCode)
+                                        : new ApiException(code, resultCode.name());
                             }
                             return true;
                         });
             }
-            if (!selectsDefault) {
+            if (!selectsSetting.test(AccountState.Margin.createDefault(market.getId()))) {
                 throw new ApiException(
                         ApiException.BAD_PARAMETER,
                         "Under rulesVersion=" + exchange.rulesVersion()

@@ -63,9 +63,9 @@ public final class Commands {
                 command -> command.marketId(marketId).marginMode(mode));
     }
 
-    public static EncodedMessage encodeAdjustMargin(int marketId, long amount) {
+    public static EncodedMessage encodeAdjustMargin(int marketId, long amount, String clientTransferId) {
         return EncodedMessage.encodeMessage(
-                new AdjustMarginEncoder(), command -> command.marketId(marketId).amount(amount));
+                new AdjustMarginEncoder(), command -> command.marketId(marketId).amount(amount).clientTransferId(clientTransferId));
     }
 
     public static EncodedMessage encodeWithdraw(long amount) {

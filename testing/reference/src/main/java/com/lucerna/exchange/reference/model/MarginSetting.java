@@ -13,6 +13,7 @@ final class MarginSetting {
     MarginMode mode = MarginMode.CROSS;
     long addedMargin;
     boolean isReleaseDeferred;
+    boolean awaitsMarket;
 
     MarginSetting(Market market, Account isolated) {
         this.market = market;

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -162,7 +163,14 @@ final class Margins {
     }
 
     Stream<MarginSetting> findDueReleases() {
-        return state.marginSettings.stream().filter(setting -> setting.isReleaseDeferred && !state.solvency.isHolding);
+        return state.marginSettings.stream()
+                .filter(setting -> setting.isReleaseDeferred && !state.solvency.isHolding)
+                .filter(setting -> !setting.awaitsMarket || hasCurrentMark(setting.market))
+                .sorted(Comparator.comparingInt(setting -> setting.awaitsMarket ? setting.market.id : 0));
+    }
+
+    private boolean hasCurrentMark(Market market) {
+        return market.isLive(state.steadyMs) && !state.isOutdated(market);
     }
 
     private void releaseCash(MarginSetting setting) {
@@ -178,7 +186,8 @@ final class Margins {
         if (amount > 0) {
             ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
         }
-        setting.isReleaseDeferred = state.solvency.isHolding && account.cash > 0;
+        setting.awaitsMarket = !account.getNonzeroPositions().isEmpty() && !hasCurrentMark(setting.market);
+        setting.isReleaseDeferred = (state.solvency.isHolding || setting.awaitsMarket) && account.cash > 0;
     }
 
     private static List<OpenLots> listOpenLots(MarginSetting setting, long omittedOrderId) {

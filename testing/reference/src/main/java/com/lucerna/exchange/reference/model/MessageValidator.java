@@ -198,6 +198,7 @@ final class MessageValidator {
                     AmendOrderDecoder _,
                     CancelMatchingOrderDecoder _,
                     AmendMatchingOrderDecoder _,
+                    AdjustMarginDecoder _,
                     TransferDecoder _,
                     WithdrawOnceDecoder _,
                     OrderQueryDecoder _ -> 1 + Byte.toUnsignedInt(buffer.getByte(offset));

@@ -4,6 +4,7 @@ import static com.lucerna.exchange.reference.model.Rejection.checkField;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -156,6 +157,13 @@ final class OwnerRequests {
         checkField(WithdrawOnceDecoder.clientTransferIdId(), clientId.matches("[!-~]{1,36}"));
         return executeOnce(
                 sender.account(), clientId, message, () -> ledger.withdrawCash(sender.account(), command.amount()));
+    }
+
+    Outcome adjustMargin(Account holder, AdjustMarginDecoder command, EncodedMessage message, Margins margins) {
+        String clientId = command.clientTransferId();
+        checkField(AdjustMarginDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
+        return executeOnce(
+                holder, clientId, message, () -> margins.adjustMargin(holder, command.marketId(), command.amount()));
     }
 
     private Outcome executeOnce(Account owner, String clientId, EncodedMessage message, Supplier<Outcome> action) {

@@ -209,7 +209,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 case SetMarginModeDecoder command ->
                     margins.setMarginMode(authorizeTrading(key), command.marketId(), command.marginMode());
                 case AdjustMarginDecoder command ->
-                    margins.adjustMargin(authorizeTrading(key), command.marketId(), command.amount());
+                    ownerRequests.adjustMargin(authorizeTrading(key), command, message, margins);
                 case WithdrawDecoder _, WithdrawOnceDecoder _, TransferDecoder _, CreateKeyDecoder _, DeleteKeyDecoder _
                 when ExchangeState.isReservedId(key.id()) -> throw new Rejection(ResultCode.SIGNATURE_REQUIRED);
                 case OwnerRequestDecoder command -> signedRequests.executeRequest(key, command);

@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading.account;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -12,6 +13,7 @@ import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.WindowWorker;
@@ -107,13 +109,35 @@ public final class IsolatedMargin {
     /** Must follow the last event of each batch that can change an order or a position. */
     public void releaseDueAccounts() {
         releaseChangedAccounts();
-        for (int count = 0; count < DEFERRED_RELEASES_PER_BATCH && hasDueReleases(); count++) {
-            releaseCash(settings.deferredIds.findIdFrom(0));
+        for (int count = 0, isolatedId; count < DEFERRED_RELEASES_PER_BATCH && (isolatedId = findDueRelease()) != IdSet.NO_ID; count++) {
+            releaseCash(isolatedId);
         }
     }
 
     public boolean hasDueReleases() {
-        return !settings.isEmpty() && !hold.isActive() && settings.deferredIds.findIdFrom(0) != IdSet.NO_ID;
+        return findDueRelease() != IdSet.NO_ID;
+    }
+
+    /** Returns an isolated id, or {@link IdSet#NO_ID}. It takes one search for each awaited market. */
+    private int findDueRelease() {
+        SortedIndex releases = settings.deferredReleases;
+        if (releases.isEmpty() || hold.isActive()) {
+            return IdSet.NO_ID;
+        }
+        for (long node = releases.getFirstNode();
+                node != NO_RECORD;
+                node = releases.findHigherNode(SortedIndex.getMajor(node), Long.MAX_VALUE)) {
+            int marketId = (int) SortedIndex.getMajor(node);
+            if (marketId == 0 || !restrictsRelease(state.markets.getMarket(marketId))) {
+                return SortedIndex.getValue(node);
+            }
+        }
+        return IdSet.NO_ID;
+    }
+
+    /** Returns whether a position in {@code market} keeps collateral, or blocks its account's transfers. */
+    private boolean restrictsRelease(Market market) {
+        return !market.isLive(state.getSteadyMs()) || OutagePrices.isOutdated(state, market);
     }
 
     private void releaseCash(int isolatedId) {
@@ -134,7 +158,10 @@ public final class IsolatedMargin {
         if (amount > 0) {
             ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
         }
-        settings.setReleaseDeferred(setting, hold.isActive() && AccountRecord.CASH.get(account) > 0);
+        int deferral = PositionRecord.LOTS.get(position) != 0 && restrictsRelease(market)
+                ? MarginSettingRecord.AWAITS_MARKET
+                : hold.isActive() ? MarginSettingRecord.AWAITS_HOLD_END : MarginSettingRecord.NOT_DEFERRED;
+        settings.setReleaseDeferral(setting, AccountRecord.CASH.get(account) > 0 ? deferral : MarginSettingRecord.NOT_DEFERRED);
     }
 
     /** Values the position at its cost. Orders get half the tiers' margin as slack, so that they still pass the fill check after the mark has passed their price. */
