@@ -145,7 +145,10 @@ final class Collusion implements AutoCloseable {
 
     /** Changes a colluder's margin mode and leverage, or moves all the isolated margin that the engine allows. */
     void changeMargin() {
-        int marketId = draws.pickElement(MARKET_IDS);
+        changeMargin(draws.pickElement(MARKET_IDS));
+    }
+
+    void changeMargin(int marketId) {
         int sign = draws.pickOne(-1, -1, 1);
         List<EncodedMessage> commands = draws.drawChance(0.6)
                 ? List.of(
@@ -170,6 +173,10 @@ final class Collusion implements AutoCloseable {
         order.callbackPpm = 1;
         order.triggerKind = draws.pickOne(TriggerKind.MARK_AT_OR_ABOVE, TriggerKind.MARK_AT_OR_BELOW);
         driver.sendCommand(draws.pickElement(colluderIds), order.encodeCommand());
+    }
+
+    long getIsolatedHaircutCount() {
+        return haircutAuditor.getIsolatedHaircutCount();
     }
 
     long countIsolatedPositions() {

@@ -123,6 +123,31 @@ final class CollusionTest {
                 .isGreaterThan(10 * SEED_COUNT);
     }
 
+    @Test
+    void haircutsTakeOnlyTheGainsOfIsolatedPositions() {
+        assertThat(streamSeeds()
+                        .filter(seed -> seed % 3 == 0)
+                        .map(CollusionTest::auditIsolatedHaircuts)
+                        .sum())
+                .as("haircuts of isolated positions")
+                .isGreaterThan(SEED_COUNT / 20);
+    }
+
+    private static long auditIsolatedHaircuts(long seed) {
+        try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ seed % 2 == 0)) {
+            collusion.enableAudits();
+            for (int index = 0; index < ACTION_COUNT; index++) {
+                collusion.changeMargin(/* marketId= */ 1);
+                collusion.takeAction(/* movesIndex= */ true);
+                collusion.withdrawAll();
+            }
+            collusion.settleAndWithdraw();
+            return collusion.getIsolatedHaircutCount();
+        } catch (AssertionError failure) {
+            throw new AssertionError("seed=" + seed, failure);
+        }
+    }
+
     private static long isolateThroughGaps(long seed) {
         long positionCount = 0;
         try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ seed % 4 == 0)) {

@@ -322,7 +322,9 @@ final class CommandGenerator {
                         marketId, draws.distortInt(draws.pickOne(0, 1, 2, 3, 4, 10, 25, 50, 250, 1_000)));
             default ->
                 Commands.encodeAdjustMargin(
-                        marketId, draws.distortValue(drawCashAmount() / draws.pickOne(-1_000, -30, -5, 10, 100)), marketId == 1 ? "" : "margin");
+                        marketId,
+                        draws.distortValue(drawCashAmount() / draws.pickOne(-1_000, -30, -5, 10, 100)),
+                        marketId == 1 ? "" : "margin");
         };
     }
 

@@ -71,7 +71,11 @@ final class PositionStopScenarioTest extends ScenarioSupport {
         createTrader(D, 1_000);
         driver.sendCommand(D, Commands.encodeMarginMode(1, MarginMode.ISOLATED));
         executeTrade(D, B, 10, 100);
-        assertThat(driver.sendCommand(D, createExit(TriggerKind.MARK_AT_OR_BELOW, 95, this::setClosePosition).encodeCommand()).code())
+        assertThat(driver.sendCommand(
+                                D,
+                                createExit(TriggerKind.MARK_AT_OR_BELOW, 95, this::setClosePosition)
+                                        .encodeCommand())
+                        .code())
                 .isEqualTo(ResultCode.OK);
         driver.administerExchange(Commands.encodeSettleMarket(1, convertToTicks(94)));
         driver.drainPendingWork();

@@ -85,8 +85,8 @@ public final class MarginCommand implements Subcommand {
         private String clientTransferId = "";
 
         final int adjustMargin(ExchangeClient client, int sign) {
-            CommandResult result = client.execute(
-                    new Commands().adjustMargin(readMarketId(client), sign * Decimals.toCashUnits(amount), clientTransferId));
+            CommandResult result = client.execute(new Commands()
+                    .adjustMargin(readMarketId(client), sign * Decimals.toCashUnits(amount), clientTransferId));
             return reportResult(
                     result, "isolated_cash=" + toCashAmount(result.value()).toPlainString());
         }

@@ -205,8 +205,7 @@ final class CommandDispatcher {
                 marginCommands.setLeverage(accountId, input.wrapDecoder(new SetLeverageDecoder(), message));
             case SetMarginModeDecoder.TEMPLATE_ID ->
                 marginCommands.setMarginMode(accountId, input.wrapDecoder(new SetMarginModeDecoder(), message));
-            case AdjustMarginDecoder.TEMPLATE_ID ->
-                ownerCommands.adjustMargin(accountId, message, marginCommands);
+            case AdjustMarginDecoder.TEMPLATE_ID -> ownerCommands.adjustMargin(accountId, message, marginCommands);
             case WithdrawDecoder.TEMPLATE_ID ->
                 ledger.withdrawCash(
                         state.accounts.getAccount(accountId),

@@ -120,8 +120,11 @@ public final class MarginEndpoints {
             if (exchange.rulesVersion() >= MIN_RULES_VERSION) {
                 return ticket.submitInOrder(() -> account.matchingCommands.submitCommand(command))
                         .thenCompose(result -> result.code() == ResultCode.NOT_PERMITTED
-                                ? account.session.readAccount().thenApply(state ->
-                                        selectsSetting.test(state.getMargin(market.getId())) ? ResultCode.OK : result.code())
+                                ? account.session
+                                        .readAccount()
+                                        .thenApply(state -> selectsSetting.test(state.getMargin(market.getId()))
+                                                ? ResultCode.OK
+                                                : result.code())
                                 : CompletableFuture.completedFuture(result.code()))
                         .thenApply(resultCode -> {
                             if (resultCode != ResultCode.OK) {

@@ -65,7 +65,8 @@ public final class Commands {
 
     public static EncodedMessage encodeAdjustMargin(int marketId, long amount, String clientTransferId) {
         return EncodedMessage.encodeMessage(
-                new AdjustMarginEncoder(), command -> command.marketId(marketId).amount(amount).clientTransferId(clientTransferId));
+                new AdjustMarginEncoder(),
+                command -> command.marketId(marketId).amount(amount).clientTransferId(clientTransferId));
     }
 
     public static EncodedMessage encodeWithdraw(long amount) {

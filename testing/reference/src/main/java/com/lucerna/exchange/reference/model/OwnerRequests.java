@@ -3,8 +3,8 @@ package com.lucerna.exchange.reference.model;
 import static com.lucerna.exchange.reference.model.Rejection.checkField;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
-import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
+import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;

@@ -109,7 +109,9 @@ public final class IsolatedMargin {
     /** Must follow the last event of each batch that can change an order or a position. */
     public void releaseDueAccounts() {
         releaseChangedAccounts();
-        for (int count = 0, isolatedId; count < DEFERRED_RELEASES_PER_BATCH && (isolatedId = findDueRelease()) != IdSet.NO_ID; count++) {
+        for (int count = 0, isolatedId;
+                count < DEFERRED_RELEASES_PER_BATCH && (isolatedId = findDueRelease()) != IdSet.NO_ID;
+                count++) {
             releaseCash(isolatedId);
         }
     }
@@ -161,7 +163,8 @@ public final class IsolatedMargin {
         int deferral = PositionRecord.LOTS.get(position) != 0 && restrictsRelease(market)
                 ? MarginSettingRecord.AWAITS_MARKET
                 : hold.isActive() ? MarginSettingRecord.AWAITS_HOLD_END : MarginSettingRecord.NOT_DEFERRED;
-        settings.setReleaseDeferral(setting, AccountRecord.CASH.get(account) > 0 ? deferral : MarginSettingRecord.NOT_DEFERRED);
+        settings.setReleaseDeferral(
+                setting, AccountRecord.CASH.get(account) > 0 ? deferral : MarginSettingRecord.NOT_DEFERRED);
     }
 
     /** Values the position at its cost. Orders get half the tiers' margin as slack, so that they still pass the fill check after the mark has passed their price. */
