@@ -42,3 +42,20 @@ The engine's reference mix ran with 100,000 resting orders, before and after bot
 | 6 | 141.6 | 136.2 | −3.8% |
 
 The mean change is +0.3%. The spread is wider than 2%, so these runs cannot rule out a cost of that size. The output stays at 222 bytes a command.
+
+## An independent test
+
+A model that did not write the change tested it. The findings and verdicts are model-labelled.
+
+| Find | Fix |
+| --- | --- |
+| A replayed `positionMargin` call moved its amount again | `AdjustMargin` has the client id of a transfer. Over REST, the signature is the default id |
+| The margin of an order cancelled in a halt, in cancel-only mode or after an outage stayed after the market resumed: 2,200 where the position needed 200. A later gap could take it all | The release awaits the market. Deferred releases are sorted by market, so a long halt costs one search a batch |
+| A read-only key could no longer select the leverage and margin mode in force | That succeeds again. `symbolConfig` keeps the `read` scope, because it now reads the account |
+| `HaircutAuditor` did not run with isolated margin | It audits the cross and the isolated profit apart, for accounts that isolate one market. It found no violation |
+
+With default limits, 120 owners on both sides of three gaps drew half of the fund, which is the default cap. Their deficit has no default bound, and the winners of the gap pay the rest.
+
+The changed assertions of `CallEffectTest`, `ClientCompatibilityTest` and the CCXT, Binance and conformance scenarios each replace a refusal of the new feature with another refusal.
+`SchemaEvolutionTest` uses another free template id, and `RecordedDataTest` the header of its recorded version. `StreamAuditor` and `Collusion` compute the same values without isolated margin.
+`InvariantChecker` allows no remainder only for a stop that closes its position. None is less strict.

@@ -286,7 +286,7 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
             price /= 2;
             reportPrice(1, price);
             driver.drainPendingWork();
-            assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(20 * (gapIndex + 1));
+            assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(20L * (gapIndex + 1));
             assertThat(driver.queryExchange().insuranceCash()).isEqualTo(convertToCash(5_000));
         }
     }

@@ -74,6 +74,7 @@ final class PlaceOrderCommand extends TraderCommand {
 
     @Option(
             names = "--activate-at",
+            converter = OrderCommand.PositiveDecimalConverter.class,
             paramLabel = "PRICE",
             description = "Start to trail here. Default: the present price.")
     private @Nullable BigDecimal activationPrice;
