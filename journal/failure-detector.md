@@ -49,3 +49,17 @@ took up to 16.5 s to log in again, and 9.7% of that phase was refused.
 | A gateway counted as cut off only if all operators were silent | Seed 9100251: 1,157 ms, beside an operator of its own site | A responsive minority counts too |
 | A transfer awaited a successor that had just been lost | Seed 9300200: 1,471 ms | A silent successor is not awaited |
 | That notice waited for the leader's recent delays | 4 of about 1,600 site seeds, with 1,018 to 1,128 ms | Only the name `NO_MAJORITY` waits for them |
+
+## Independent test (by a model)
+One run each on real processes, on a loaded machine:
+
+| Run | Result |
+| --- | --- |
+| 10,000 messages and 10,000 reads a second. The leader paused four times and then lost power, was frozen, and was isolated. Transfers, one of them around a follower's restart | No violation and no refusal. The longest gap was 199 ms |
+| This SDK at 3,000/s through an upgrade from b9a7f895, three transfers with the old gateways, and their restart | No violation and no refusal. The longest gap was 67 ms |
+| `transfer-leader` to an unknown name, a gateway, a stopped operator and an operator of b9a7f895 | A clear error. The last takes 15 s, and that operator logs a warning for each repeat |
+
+117 simulator seeds of `SITE_LOSS` from 9100200 passed. The faults found are [listed with overload](overload.md#independent-test-by-a-model).
+
+`subscriberKeepsAGatewayThatAnswersHeartbeats` had lost its bound on the number of probes, which is restored. The replacements of `ElectionTimeoutTest` and `SuccessorChooserTest` keep every case,
+with shorter times for a slow leader. `SITE_LOSS` is stricter. Through a gateway of b9a7f895 the SDK no longer probes, so by the code a read of over 2 s ends the connection, and an idle subscriber notices a frozen gateway only after 15 s.

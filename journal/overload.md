@@ -184,3 +184,21 @@ second for each of eight threads. On loopback a write also runs the receiver's T
 
 With the CPUs kept, a profiler attached and 33 s of steal, p99 was 116 ms at 1,200,000/s and 258 ms at 2,000,000/s offered,
 with send lags of 15 and 202 ms. Huge pages for the generator's heap and for `malloc` changed no share of the profile.
+
+## Independent test (by a model)
+The simulator reproduced the disconnects of the runs with heavy steal: the five stalls of `disk-stall.toml`, on operators with mean CPU waits of 70 to 150 ms, in eight runs.
+
+| Fault | Fix | Gain |
+| --- | --- | --- |
+| A gateway abandoned a login that was 800 ms old at any silence of 300 ms, and reset the leader's link. The login then executed, and ended the connection in use | A silence that the leader's recent delays explain does not count | 218 disconnects became 22 |
+| The SDK refused with `NO_MAJORITY` behind a full window unless it had evidence of slowness, as after a reconnect | Only a gateway's report names it, until the next result or login | Unit test only |
+| Since a poll serves 128 sockets, the SDK took its own unread sockets for a silent gateway | Silence is measured in finished rounds | Unit test only |
+| The wait before the leader's late report of a common stall counted against the gateway's disk until the stall's end | It does not count while the report lasts | Unit test only; none in the simulator |
+
+Two wrong guesses were built and removed. A flag in `Hello` for a stalled log changed little (218 to 192), because the logins left before the leader reported the stall.
+A report from followers that wait on a raised timeout showed no gain.
+
+`NO_MAJORITY` remains in 2 of the 8 runs, at 100 and 130 ms. The likely cause is that a slow leader still verifies earlier entries while a gateway's disk is stalled, so the stall looks like the gateway's own.
+
+The changed tests are as strict. `refusesNothingForABriefSlowdown…` now allows no refusal up to 480 ms and demands one by 560 ms, which follows the new rule on both sides. The audit's session still records each lost
+connection, and only its own reconnect delay has left the measured wait. Reads past the leader's window were checked on [real processes](failure-detector.md#independent-test-by-a-model).

@@ -278,7 +278,9 @@ final class SubscriptionTest {
             fixture.advanceTime(2_900);
             fixture.pauseThread(pauseMs);
             fixture.advanceTime(1);
-            assertThat(link.answerHeartbeats()).isPositive();
+            assertThat(link.answerHeartbeats())
+                    .as("one for the silence, and at most one periodic")
+                    .isBetween(1, 2);
         }
 
         assertThat(fixture.notifications).containsExactly("accepted", "event 5");
