@@ -94,10 +94,15 @@ final class BacklogExecutionTest {
             Slot load = pipeline.claimSlot(Slot.Kind.LOAD, 0, 0);
             load.setMachine(createMachine(), new byte[OutputChain.HASH_BYTES]);
             pipeline.markSubmitted(load);
+            int submittedCount = 0;
             for (Iterator<LogEntry> remaining = entries.iterator(); prefixes.size() < entries.size(); ) {
-                for (int count = random.nextInt(600);
+                // In the first half each burst waits for the last, so that its runs do not depend on the hasher's
+                // speed.
+                boolean isBurstDue = submittedCount == prefixes.size() || submittedCount > ENTRY_COUNT / 2;
+                for (int count = isBurstDue ? 300 + random.nextInt(300) : 0;
                         count > 0 && remaining.hasNext() && pipeline.canSubmit();
                         count--) {
+                    submittedCount++;
                     LogEntry entry = remaining.next();
                     Slot slot = pipeline.claimSlot(Slot.Kind.ENTRY, 0, 0);
                     pipeline.putInput(slot, entry.getBuffer(), 0, entry.getLength());
@@ -119,7 +124,7 @@ final class BacklogExecutionTest {
         return prefixes;
     }
 
-    /** The engine outputs each batch's inputs and log time, and megabytes at eight consecutive positions of each thousand. */
+    /** The engine outputs each batch's inputs and log time, and megabytes at eight consecutive positions of each 400. */
     private StateMachine createMachine() {
         Engine delegate = Engines.createEngine(
                 LeaderFixture.createSpec().createGenesis(), (_, _, _) -> false, RulesVersion.CURRENT);
@@ -131,7 +136,7 @@ final class BacklogExecutionTest {
                         var output = (OutputBuffer) arguments[5];
                         output.appendBytes((DirectBuffer) arguments[2], (int) arguments[3], (int) arguments[4]);
                         var trailer = new UnsafeBuffer(
-                                new byte[(long) arguments[0] % 1_000 < 8 ? LARGE_OUTPUT_BYTES : Long.BYTES]);
+                                new byte[(long) arguments[0] % 400 / 8 == 25 ? LARGE_OUTPUT_BYTES : Long.BYTES]);
                         trailer.putLong(0, (long) arguments[1]);
                         output.appendBytes(trailer, 0, trailer.capacity());
                         yield null;
