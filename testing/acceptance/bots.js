@@ -150,9 +150,11 @@ export class Bots {
     await assert.rejects(bot.setLeverage(2, SYMBOL), hasCode(-4161));
     await assert.rejects(bot.addMargin(SYMBOL, 800), hasCode(-4050));
     await assert.rejects(bot.reduceMargin(SYMBOL, 1), hasCode(-4051));
-    const addition = bot.sign("positionMargin", "fapiPrivate", "POST", { symbol, type: 1, amount: 30 });
+    assert.equal((await bot.addMargin(SYMBOL, 30)).status, "ok");
+    const url = bot.last_request_url;
+    const replay = { method: "POST", headers: bot.last_request_headers, body: bot.last_request_body };
     for (let count = 0; count < 2; count++) {
-      assert.equal((await fetch(addition.url, addition)).status, 200);
+      assert.equal((await fetch(url, replay)).status, 200);
       assert.equal((await bot.reduceMargin(SYMBOL, 10, { clientTranId: "removal" })).status, "ok");
     }
     await assert.rejects(bot.addMargin(SYMBOL, 1, { clientTranId: "removal" }), hasCode(-1130));
