@@ -18,9 +18,18 @@ final class ParallelWindowTest {
 
     @Test
     void denseHistoriesMatchTheReference() {
+        checkDenseHistories(SEED_COUNT, /* hasControls= */ false);
+    }
+
+    @Test
+    void denseHistoriesWithOwnersAndControlsMatchTheReference() {
+        checkDenseHistories(SEED_COUNT / 2, /* hasControls= */ true);
+    }
+
+    private static void checkDenseHistories(long seedCount, boolean hasControls) {
         long parallelCount = 0;
         long orderedCount = 0;
-        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
             // The serial production engine is fast enough for long histories, and other tests compare it with the
             // reference.
             boolean usesReference = seed % 3 == 0;
@@ -30,7 +39,7 @@ final class ParallelWindowTest {
                             : new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER),
                     seed,
                     150)) {
-                new WindowHistory(seed, checker).runBatches(usesReference ? 200 : 1_000);
+                new WindowHistory(seed, checker, hasControls).runBatches(usesReference ? 200 : 1_000);
                 checker.checkBatches();
                 parallelCount += checker.sumStatistics(WindowStatistics::getParallelCount);
                 orderedCount += checker.sumStatistics(WindowStatistics::getOrderedCount);
@@ -39,8 +48,8 @@ final class ParallelWindowTest {
             }
         }
 
-        assertThat(orderedCount).isGreaterThan(SEED_COUNT * 1_000);
-        assertThat(parallelCount - orderedCount).isGreaterThan(SEED_COUNT * 1_000);
+        assertThat(orderedCount).isGreaterThan(seedCount * 1_000);
+        assertThat(parallelCount - orderedCount).isGreaterThan(seedCount * 1_000);
     }
 
     /** These have every kind of input, malformed bytes, clock steps, outages and changes of the rules version. */

@@ -1,6 +1,8 @@
 package com.lucerna.exchange.reference;
 
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeded history most of whose batches can run in parallel windows. Its accounts range from far below to far above the margin that
@@ -59,11 +62,13 @@ final class WindowHistory {
     private final int maxLots;
     private final Map<Integer, Long> marksTicks = new TreeMap<>();
     private final Map<Integer, List<KnownOrder>> ordersByAccountId = new HashMap<>();
+    private final @Nullable WindowControls controls;
 
     private long lastOrderId;
     private int clientOrderCount;
 
-    WindowHistory(long seed, BatchExecutor executor) {
+    /** With {@code hasControls}, half of the accounts are sub-accounts; see {@link WindowControls}. */
+    WindowHistory(long seed, BatchExecutor executor, boolean hasControls) {
         draws = new Draws(seed);
         driver = new ExchangeDriver(executor);
         accountCount = draws.pickOne(4, 12, 40);
@@ -77,6 +82,7 @@ final class WindowHistory {
         settingProbability = draws.pickOne(0.0, 0.3);
         hasStopTerms = draws.drawChance(0.5);
         maxLots = draws.pickOne(3, 20, 20);
+        controls = hasControls ? new WindowControls(draws, driver, FIRST_ACCOUNT_ID, marksTicks) : null;
     }
 
     void runBatches(int batchCount) {
@@ -91,7 +97,7 @@ final class WindowHistory {
                 // The accounts take turns, so that some are only makers in a window.
                 int accountId = FIRST_ACCOUNT_ID + (index / 25 + draws.drawInt(0, accountCount / 2)) % accountCount;
                 inputs.add(driver.encodeNextRequests(
-                        accountId,
+                        drawKeyId(accountId),
                         Stream.generate(() -> drawCommand(accountId))
                                 .limit(draws.pickOne(1, 1, 2, 6))
                                 .toList()));
@@ -101,7 +107,14 @@ final class WindowHistory {
             if (draws.drawChance(0.003)) {
                 addSweeps();
             }
+            if (controls != null && draws.drawChance(0.05)) {
+                controls.changeState();
+            }
         }
+    }
+
+    private int drawKeyId(int accountId) {
+        return controls == null ? accountId : controls.drawKeyId(accountId);
     }
 
     private void setUpExchange() {
@@ -120,11 +133,11 @@ final class WindowHistory {
             marksTicks.put(marketId, START_TICKS);
         }
         driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, 1_000_000_000_000L);
-        for (int accountId = FIRST_ACCOUNT_ID; accountId < FIRST_ACCOUNT_ID + accountCount; accountId++) {
+        int traderCount = controls == null ? accountCount : accountCount / 2;
+        for (int accountId = FIRST_ACCOUNT_ID; accountId < FIRST_ACCOUNT_ID + traderCount; accountId++) {
             // A lot is worth 10^7.
             driver.createTrader(accountId, accountId < FIRST_ACCOUNT_ID + 2 ? 1L << 45 : 1L << draws.drawInt(25, 38));
             driver.administerExchange(Commands.encodeSetAccount(accountId, draws.pickOne(0, 0, 0, 60), 0));
-            ordersByAccountId.put(accountId, new ArrayList<>());
             if (accountId > FIRST_ACCOUNT_ID && draws.drawChance(settingProbability)) {
                 driver.sendCommand(accountId, Commands.encodeLeverage(drawMarketId(), draws.drawInt(1, 10)));
                 driver.sendCommand(
@@ -143,6 +156,12 @@ final class WindowHistory {
                         QuoteMessages.encodeProtection(
                                 0, draws.pickOne(50, 5_000), 100, maxNotional, draws.pickOne(0L, maxNotional / 2)));
             }
+        }
+        if (controls != null) {
+            controls.createSubAccounts(traderCount, accountCount - traderCount);
+        }
+        for (int index = 0; index < accountCount; index++) {
+            ordersByAccountId.put(FIRST_ACCOUNT_ID + index, new ArrayList<>());
         }
         driver.sendCommand(FIRST_ACCOUNT_ID, Commands.encodePriceReport(marksTicks));
     }
@@ -197,6 +216,9 @@ final class WindowHistory {
         // Some ids are those of the present batch, of other accounts, or of no order.
         long orderId = draws.drawChance(0.1) ? lastOrderId + draws.drawInt(-5, 20) : order.orderId();
         boolean usesClientId = !order.clientOrderId().isEmpty() && draws.drawChance(0.5);
+        if (controls != null && draws.drawChance(0.2)) {
+            return drawMatchingChange(usesClientId ? 0 : orderId, order);
+        }
         if (draws.drawChance(0.6)) {
             return Commands.encodeCancel(usesClientId ? 0 : orderId, order.clientOrderId());
         }
@@ -205,6 +227,25 @@ final class WindowHistory {
                 order.clientOrderId(),
                 draws.drawInt(0, maxLots),
                 draws.drawChance(0.3) ? 0 : drawPriceTicks(order.marketId(), order.side()));
+    }
+
+    /** The cancel or the amend of the web API. */
+    private EncodedMessage drawMatchingChange(long orderId, KnownOrder order) {
+        int marketId = draws.drawChance(0.9) ? order.marketId() : drawMarketId();
+        if (draws.drawChance(0.5)) {
+            return EncodedMessage.encodeMessage(
+                    new CancelMatchingOrderEncoder(),
+                    cancel -> cancel.orderId(orderId).marketId(marketId).clientOrderId(order.clientOrderId()));
+        }
+        return EncodedMessage.encodeMessage(
+                new AmendMatchingOrderEncoder(),
+                amend -> amend.orderId(orderId)
+                        .priceTicks(drawPriceTicks(order.marketId(), order.side()))
+                        .quantityLots(draws.drawInt(0, maxLots))
+                        .marketId(marketId)
+                        .side(order.side())
+                        .triggerPriceTicks(Limits.ANY_TRIGGER_PRICE)
+                        .clientOrderId(order.clientOrderId()));
     }
 
     private EncodedMessage drawSerialCommand() {
