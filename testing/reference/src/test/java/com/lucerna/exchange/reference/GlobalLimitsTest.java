@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.engine.state.AccountState;
+import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.state.ExchangeState;
-import com.lucerna.exchange.engine.state.StoredResults;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -82,9 +81,7 @@ final class GlobalLimitsTest {
         sendCommand(Commands.encodeDeadManSwitch(0, 60_000));
         executor.restoreFromSnapshot();
         // This replaces 8 GiB of positions, and leaves room for one beside the two positions and the switch.
-        Field countField = AccountState.class.getDeclaredField("nonzeroPositionCount");
-        countField.setAccessible(true);
-        countField.setInt(getState().accounts, countField.getInt(getState().accounts) + (1 << 26) - 4);
+        getCounter(getState().accounts, "nonzeroPositionCount").addAmount((1 << 26) - 4);
         EncodedMessage openingOrder = new OrderRequest(2, Side.BUY, 1, 100).encodeCommand();
 
         assertThat(sendCommand(Commands.encodeDeadManSwitch(1, 60_000))).isEqualTo(ResultCode.OK);
@@ -183,9 +180,14 @@ final class GlobalLimitsTest {
 
     /** Replaces 6 GiB of results. {@link #reducesTheWindowWhileTooManyResultsAreStored} stores them. */
     private void setStoredResultCount(int resultCount) throws ReflectiveOperationException {
-        Field countField = StoredResults.class.getDeclaredField("resultCount");
-        countField.setAccessible(true);
-        countField.setInt(getState().sessions.results, resultCount);
+        Counter counter = getCounter(getState().sessions.results, "resultCount");
+        counter.addAmount(resultCount - counter.getValue());
+    }
+
+    private static Counter getCounter(Object owner, String fieldName) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(fieldName);
+        field.setAccessible(true);
+        return (Counter) field.get(owner);
     }
 
     private List<ResultCode> sendRequests(long firstSequence, List<EncodedMessage> commands) {
