@@ -60,7 +60,9 @@ final class WindowControls {
                     owner.managerKeyId(),
                     OwnerCommands.encodeTransfer(owner.accountId(), accountId, 1L << draws.drawInt(26, 40), ""));
             traders.add(new Trader(
-                    accountId, owner.managerKeyId(), List.of(createKey(owner, accountId), createKey(owner, accountId))));
+                    accountId,
+                    owner.managerKeyId(),
+                    List.of(createKey(owner, accountId), createKey(owner, accountId))));
         }
         for (int feeTier = 1; feeTier <= FEE_TIER_COUNT; feeTier++) {
             driver.administerExchange(OwnerCommands.encodeSetFeeTier(feeTier, -40 * feeTier, 100 * feeTier));
@@ -81,13 +83,18 @@ final class WindowControls {
         int marketId = draws.drawInt(1, marksTicks.size());
         switch (draws.drawInt(0, 11)) {
             case 0, 1, 2 -> changeControl(trader, keyId);
-            case 3 -> driver.tryAdminister(
-                    OwnerCommands.encodeAssignFeeTier(trader.accountId(), draws.drawInt(0, FEE_TIER_COUNT)));
+            case 3 ->
+                driver.tryAdminister(
+                        OwnerCommands.encodeAssignFeeTier(trader.accountId(), draws.drawInt(0, FEE_TIER_COUNT)));
             case 4 -> driver.sendCommand(keyId, Commands.encodeLeverage(marketId, draws.drawInt(1, 20)));
-            case 5 -> driver.sendCommand(
-                    keyId, Commands.encodeMarginMode(marketId, draws.pickOne(MarginMode.CROSS, MarginMode.ISOLATED)));
-            case 6 -> driver.sendCommand(
-                    keyId, Commands.encodeAdjustMargin(marketId, draws.pickOne(-1L, 1L) << draws.drawInt(20, 28), ""));
+            case 5 ->
+                driver.sendCommand(
+                        keyId,
+                        Commands.encodeMarginMode(marketId, draws.pickOne(MarginMode.CROSS, MarginMode.ISOLATED)));
+            case 6 ->
+                driver.sendCommand(
+                        keyId,
+                        Commands.encodeAdjustMargin(marketId, draws.pickOne(-1L, 1L) << draws.drawInt(20, 28), ""));
             case 7 -> driver.tryAdminister(Commands.encodeSettleFunding(marketId, draws.drawInt(-3, 3) * 1_000_000L));
             case 8 -> {
                 driver.tryAdminister(Commands.encodeMarketMode(
