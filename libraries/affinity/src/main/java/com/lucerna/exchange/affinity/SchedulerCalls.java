@@ -31,6 +31,14 @@ final class SchedulerCalls {
     private static final MethodHandle SYSTEM_CALL =
             linkFunction("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);
 
+    private static final long IOPRIO_SET_NUMBER = 251;
+    private static final long IOPRIO_WHO_PROCESS = 1;
+
+    /** The best-effort class at level 4, which is what a thread with the default nice value has. */
+    private static final long DEFAULT_IO_PRIORITY = 2 << 13 | 4;
+
+    private static final MethodHandle INTEGER_SYSTEM_CALL = linkFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+
     // The layout of the first version of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int POLICY_OFFSET = 4;
@@ -89,8 +97,14 @@ final class SchedulerCalls {
     /**
      * Gives the calling thread the lowest real-time priority, which the threads that it starts do not inherit. Returns false
      * without {@code CAP_SYS_NICE} or an {@code RLIMIT_RTPRIO} of at least 1.
+     *
+     * <p>Its I/O keeps the default priority. It would otherwise have the real-time class, and the {@code mq-deadline} scheduler
+     * dispatches no other request while one of that class is pending, for up to 10 s (journal/slowest-log.md).
      */
     static boolean setRealTimePriority() {
+        if (invokeFunction(INTEGER_SYSTEM_CALL, IOPRIO_SET_NUMBER, IOPRIO_WHO_PROCESS, 0L, DEFAULT_IO_PRIORITY) != 0) {
+            return false;
+        }
         try (var arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);

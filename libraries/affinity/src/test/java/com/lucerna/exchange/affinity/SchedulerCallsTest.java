@@ -1,5 +1,6 @@
 package com.lucerna.exchange.affinity;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -36,5 +37,18 @@ class SchedulerCallsTest {
                     .containsExactly("0", "0");
             return true;
         });
+    }
+
+    /** A real-time I/O class would starve the other users of the disk. */
+    @Test
+    void keepsTheIoOfARealTimeThreadInTheBestEffortClass() throws Exception {
+        String ioPriority = callOnNewThread(() -> {
+            SchedulerCalls.setRealTimePriority();
+            Process ionice = new ProcessBuilder("ionice", "--pid", Integer.toString(SchedulerCalls.getThreadId())).start();
+            try (var output = ionice.inputReader(StandardCharsets.UTF_8)) {
+                return output.readLine();
+            }
+        });
+        assertThat(ioPriority).isEqualTo("best-effort: prio 4");
     }
 }
