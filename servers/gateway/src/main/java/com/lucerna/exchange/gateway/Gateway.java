@@ -61,7 +61,6 @@ public final class Gateway {
         this.settings = settings;
         this.directory = directory;
         this.watermarkStore = watermarkStore;
-        watermarkStore.staggerBackgroundSyncs(gatewayIndex);
         this.metrics = metrics;
     }
 
