@@ -103,3 +103,6 @@ connection with about as many bytes, so it should reach a limit first.
 
 The other cause is scheduling. With 25 CPUs claimed, the feed shards ran 1.2 to 1.4 CPUs and waited 1.2 to 1.7. With 21 claimed they waited 0.25. That fits Linux's search for an idle CPU,
 which ends when the machine is about 85% busy.
+
+With two links, 4 million orders and a quiet host, the median p99 of periods of 0.27 s was 4.1 ms, against 5.1 ms with four links on another host. The whole run's p99 was 6.6 ms, with
+[stalls of a gateway's sync](slowest-log.md#the-series-of-stalls). An interval of 2 ms raised the feed's median from 1.5 to 2.0 ms and that p99 to 4.3 ms. It lowered the orders' by 39 µs, which is near the noise, and was not adopted.

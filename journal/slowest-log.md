@@ -183,6 +183,21 @@ Only the barrier gains, and operators on separate hosts have none. These were tr
 Releasing at a majority would save about 150 µs, and more if the third log could then sync less often. It was not built: one rolled-back disk could then lose an order
 when the gateways lose power and another operator is missing.
 
-**The stalls** had three kinds of trace. In the first, all three logs and the gateways' syncs waited 30 to 47 ms together, also between checkpoints. In the second, several stages
-were slow at once as a snapshot began, with no single long duty cycle. In the third, a gateway's sync took 51 ms as a snapshot ended, which closed its release window. The development machine's kernel does not throttle real-time threads.
-No run repeated the series of 189 ms.
+Staggering the gateways' syncs over their 50 ms was built (001241b5) and removed: the typical p99 was 1,234 µs with it and 1,212 without, on a quiet host.
+
+### The series of stalls
+
+Two quiet runs repeated them, with maxima of 213 and 289 ms. In each of the eight longest stalls a gateway's sync took 55 to 277 ms, which closed its release window, and in six the snapshot threads
+waited as well. The three logs synced in their usual 0.3 ms meanwhile, so the disk had not stopped.
+
+**`SCHED_FIFO` also gives a thread's I/O the real-time class.** The `mq-deadline` scheduler dispatches no request of a lower class while one of that class is pending, and three busy logs
+nearly always have one. A gateway's sync is real-time too, but presumably waits for a block, such as its inode's, that a normal thread is writing. Steal makes gaps in the logs' writes, which would explain why only
+quiet hosts showed the series. In C, one normal thread wrote a block each millisecond beside three such writers on the interrupt's CPU, in four alternating pairs of 1 s:
+
+| I/O class of the writers | Writes of the normal thread | Their p50, ms | Their maximum, ms |
+| --- | --- | --- | --- |
+| Real-time, by default | 52, 27, 18, 16 | 1.2, 3.1, 4.9, 9.2 | 215, 265, 250, 588 |
+| **Best-effort, by `ioprio_set`** | 839, 830, 800, 781 | 0.08, 0.08, 0.10, 0.09 | 8, 7, 6, 15 |
+
+With writers that were not pinned, the classes did not differ. The sync threads now keep the best-effort class. Wrong guesses on the way were the host's write-back, throttling of real-time threads, deoptimization, and moves of
+sessions. The disk as a whole also stops at times, for 30 to 47 ms in three cases on a busy host.

@@ -37,7 +37,8 @@ final class SchedulerCalls {
     /** The best-effort class at level 4, which is what a thread with the default nice value has. */
     private static final long DEFAULT_IO_PRIORITY = 2 << 13 | 4;
 
-    private static final MethodHandle INTEGER_SYSTEM_CALL = linkFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle INTEGER_SYSTEM_CALL =
+            linkFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
 
     // The layout of the first version of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;

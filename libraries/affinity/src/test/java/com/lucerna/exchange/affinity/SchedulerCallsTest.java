@@ -1,10 +1,10 @@
 package com.lucerna.exchange.affinity;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +44,8 @@ class SchedulerCallsTest {
     void keepsTheIoOfARealTimeThreadInTheBestEffortClass() throws Exception {
         String ioPriority = callOnNewThread(() -> {
             SchedulerCalls.setRealTimePriority();
-            Process ionice = new ProcessBuilder("ionice", "--pid", Integer.toString(SchedulerCalls.getThreadId())).start();
+            Process ionice =
+                    new ProcessBuilder("ionice", "--pid", Integer.toString(SchedulerCalls.getThreadId())).start();
             try (var output = ionice.inputReader(StandardCharsets.UTF_8)) {
                 return output.readLine();
             }
