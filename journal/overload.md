@@ -200,5 +200,12 @@ A report from followers that wait on a raised timeout showed no gain.
 
 `NO_MAJORITY` remains in 2 of the 8 runs, at 100 and 130 ms. The likely cause is that a slow leader still verifies earlier entries while a gateway's disk is stalled, so the stall looks like the gateway's own.
 
+One run each on an idle 32-core machine, with these fixes and one engine thread while serving. They had less steal than the failing runs, so they do not separate the three causes.
+
+| Workload | Steal | Result |
+| --- | --- | --- |
+| `disk-stall.toml` | 47 s | Every bound met, so no disconnect. No `NO_MAJORITY`, and 9 `NOT_CONNECTED` |
+| `growth.toml` with 8 million orders and shortened phases | 7 s | 1,429,000/s accepted of 2,000,000 with a p99 of 116 ms, and 1,588,000/s of 3,000,000 with 358 ms. No `NO_MAJORITY` and no violation; nine bounds missed |
+
 The changed tests are as strict. `refusesNothingForABriefSlowdown…` now allows no refusal up to 480 ms and demands one by 560 ms, which follows the new rule on both sides. The audit's session still records each lost
 connection, and only its own reconnect delay has left the measured wait. Reads past the leader's window were checked on [real processes](failure-detector.md#independent-test-by-a-model).
