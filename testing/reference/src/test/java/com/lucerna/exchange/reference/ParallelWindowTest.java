@@ -3,12 +3,22 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.WindowStatistics;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
 import com.lucerna.exchange.reference.driver.ProductionExecutor;
 import com.lucerna.exchange.reference.driver.TestGenesis;
 import com.lucerna.exchange.reference.model.ReferenceEngine;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Parallel windows against the reference engine. The system properties {@code firstSeed} and {@code seedCount} select other seeds. */
@@ -73,6 +83,33 @@ final class ParallelWindowTest {
         }
 
         assertThat(parallelCount).isPositive();
+    }
+
+    /** The stop is due but withheld while it may have expired, and fires in the batch whose latest time goes back. */
+    @Test
+    void withheldStopFiresWhenTheLatestTimeGoesBack() {
+        try (var checker = new WindowChecker(createReference(), 1, 1)) {
+            var driver = new ExchangeDriver(checker);
+            driver.createTraders(List.of(2, 3), 1L << 40);
+            driver.administerExchange(new MarketParameters(1).encodeCommand());
+            driver.sendCommand(2, Commands.encodePriceReport(Map.of(1, 1_000L)));
+            var stop = new OrderRequest(1, Side.BUY, 1, 1_020);
+            stop.timeInForce = TimeInForce.GTD;
+            stop.expireTimeMs = driver.getTimeMs() + 2_000;
+            stop.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+            stop.triggerPriceTicks = 1_005;
+            driver.sendCommand(2, stop.encodeCommand());
+            driver.setClockOffsets(0, 3_000);
+            driver.sendCommand(2, Commands.encodePriceReport(Map.of(1, 1_010L)));
+            driver.drainPendingWork();
+            driver.takeOutputs();
+
+            driver.setClockOffsets(0, 0);
+            driver.sendCommand(3, new OrderRequest(1, Side.SELL, 1, 1_015).encodeCommand());
+
+            assertThat(Output.selectMessages(driver.takeOutputs(), FillEventDecoder.class))
+                    .hasSize(2);
+        }
     }
 
     private static BatchExecutor createReference() {

@@ -52,6 +52,10 @@ final class WindowScanner {
         if (OutageGrace.isActive(state) || !state.markets.areAllLive(state.getSteadyMs())) {
             return SerialReason.STALE_PRICES;
         }
+        // A due stop that may have expired is withheld, which is no pending work. It fires if the latest time goes back.
+        if (state.openOrders.getNextExpiryMs() <= RuleClocks.getLatestMs(state.global)) {
+            return SerialReason.DEADLINE;
+        }
         boolean hasRoom =
                 state.knownOrders.table.getRecordCount() < EngineLimits.MAX_OPEN_ORDERS - 2 * Window.MAX_ID_SLOT_COUNT
                         && state.markets.hasRoomForLevels(Window.MAX_ID_SLOT_COUNT + Window.MAX_COMMAND_COUNT)
