@@ -84,6 +84,26 @@ also had heavy steal and a change of the elections.
 - The test finds all 10 planted races. It missed a removed lock with 12 seeds on busy CPUs, and found it at seed 28 on idle ones.
 - The determinism benchmark agreed on 1, 2, 3 and 8 threads for 2 million fills. The full billion was not run with windows.
 
+## Independent test (model-labelled)
+
+- **One crash, fixed.** A due stop is withheld while the latest time has passed its expiry, which is no pending work. If that time went back in a
+  window, the stop fired in the last phase and the engine threw. Reading the code missed it. It showed when the tests of `testing/reference` ran once
+  with a window forced for each batch, in `DeferredTriggerDifferentialTest`. No window now begins while an order may have expired.
+- `GlobalLimitsTest` had two errors, because it set fields that are now a `Counter`. Its values and assertions are unchanged.
+- No dense history had sub-accounts, risk controls, fee tiers, price gaps, clock offsets or the web API's cancels and amends. `WindowControls` adds them:
+  30 seeds passed, and 40 with up to 140 markets, 6 threads and other lot sizes. Of the three kinds of histories, only these found a planted wrong kind of ticket.
+- Clusters with 1, 2 and 4 threads ran 120 s of orders, quotes and stops with three kills and four pauses. None had a violation:
+
+| Build | Messages a second | Most `parallel_commands` of an operator |
+| --- | --- | --- |
+| Unchanged, with the first compiler tier only | 80,000 and 120,000 | 0 |
+| Unchanged | 150,000 | 41,266 |
+| Windows forced for runs from 600 bytes, with assertions | 50,000 | 5.3 million |
+
+- Replays on 1, 4 and 16 threads reproduced those runs' checkpoints, and a replay of `crash.toml` at 2% from b9a7f895 reproduced all four.
+  On the busy machine the replay of the run at 150,000 did 1.44 million messages a second on one thread and 0.99 on four, with 87% serial for `speed`.
+- The checks of P2 in the audit, the benchmark and the simulator are as strict as before: each id must belong to exactly one result. The archive needs only rising ids.
+
 ## Wrong guesses
 
 - Small arrays of different workers shared cache lines, which cost 12.8% of the time in one method. `CachePadding` separates them.

@@ -52,7 +52,8 @@ final class WindowScanner {
         if (OutageGrace.isActive(state) || !state.markets.areAllLive(state.getSteadyMs())) {
             return SerialReason.STALE_PRICES;
         }
-        // A due stop that may have expired is withheld, which is no pending work. It fires if the latest time goes back.
+        // A due stop that may have expired is withheld, which is no pending work. It fires if the latest time goes
+        // back.
         if (state.openOrders.getNextExpiryMs() <= RuleClocks.getLatestMs(state.global)) {
             return SerialReason.DEADLINE;
         }
