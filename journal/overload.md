@@ -190,13 +190,13 @@ The simulator reproduced the disconnects of the runs with heavy steal: the five 
 
 | Fault | Fix | Gain |
 | --- | --- | --- |
-| A gateway abandoned a login that was 800 ms old at any silence of 300 ms, and reset the leader's link. The login then executed, and ended the connection in use | A silence that the leader's recent delays explain does not count | 218 disconnects became 22 |
+| A gateway abandoned a login that was 800 ms old at any silence of 300 ms, and reset the leader's link. The login then executed, and ended the connection in use | A silence that the leader's recent delays explain does not count | 217 disconnects, with the other fixes, became 22 |
 | The SDK refused with `NO_MAJORITY` behind a full window unless it had evidence of slowness, as after a reconnect | Only a gateway's report names it, until the next result or login | Unit test only |
 | Since a poll serves 128 sockets, the SDK took its own unread sockets for a silent gateway | Silence is measured in finished rounds | Unit test only |
 | The wait before the leader's late report of a common stall counted against the gateway's disk until the stall's end | It does not count while the report lasts | Unit test only; none in the simulator |
 
-Two wrong guesses were built and removed. A flag in `Hello` for a stalled log changed little (218 to 192), because the logins left before the leader reported the stall.
-A report from followers that wait on a raised timeout showed no gain.
+Two wrong guesses were built and removed. A flag in `Hello` for a stalled log changed little (217 to 192), because the logins left before the leader reported the stall.
+A report from followers that wait on a raised timeout changed as little (217 to 190).
 
 `NO_MAJORITY` remains in 2 of the 8 runs, at 100 and 130 ms. The likely cause is that a slow leader still verifies earlier entries while a gateway's disk is stalled, so the stall looks like the gateway's own.
 
