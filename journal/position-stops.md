@@ -17,3 +17,11 @@ Only the chosen options were built.
 | Noticing a last price | One test in each trade | A pass over the markets that have such a stop, in each batch |
 
 The cost of the bounded following: with over 1,024 trailing stops at a new extreme, the later ones miss a price that is replaced within those few batches. Such a stop fires later, never earlier.
+
+## An independent test
+
+A model that did not write the change tested it, so these results are model-labelled. The command line placed each kind of stop after a live upgrade from b9a7f895,
+and the trailing stops kept their extremes through a restart of all servers. `--activate-at 0` selected the present price, and is now refused.
+
+A cluster's log of 435,627 messages with isolated makers and last-price stops began no window in `replay --threads 4`, because its backlog was too short.
+With windows forced in a temporary build, 11,850 commands ran in 4,179 windows, and the digests were those of the serial replay.
