@@ -47,3 +47,19 @@ which the first test on real processes showed by lacking the adopted one, so tha
 state: skipping to any certified one would hide a wrong build behind gaps.
 
 On a busy machine, `reference.toml` at a fiftieth of its size paused for 2.3 s. The benchmark reported that pause under P8 and P9, and no other violation.
+
+## Independent review (model-labelled)
+
+The review read the code and ran the existing tests once. It added no scenario.
+
+- `FatalInputRunbookTest`, `AdoptionRunbookTest`, `FatalInputTest` and `AdoptionTest` pass. The test with a loop and an exception takes 66 s, including
+  both rejections, the cluster's start and a replay. It has three operators, no load and a short log.
+- `BackupRunbookTest` changed only the index of its runbook block.
+- `FatalInputTest` keeps its assertion and time limits, and also asserts that the batch was not verified. Its fault is narrower: `FailingEngine` no longer
+  fails outside a request, so no expected failure records that case. It still needs a corrected build.
+- The signed approval and announcement have their own tags for an adoption, so an ordinary approval does not verify for one. Without the flag their bytes are unchanged.
+- Applying a certified rejection checks only the operator's output mark, and not the gateways again. The mark is written without a sync. So delete the files in
+  `rejected-inputs/` if a majority has signed, and a corrected build then executes the batch instead. This was not reproduced.
+
+Not tested on real processes: an absent operator that returns, a deposit or an owner's request in the batch, a handoff after a rejection, an exception in a
+parallel window, `upgrade approve --adopt-state`, and an index rebuild or a claim after an adoption.
