@@ -31,11 +31,11 @@ The old host may only be cut off, and still be a voter. Operators install bundle
 | Suspend the server in one version, and end that in the next, once all operators and all other servers of its kind report the first | Chosen. It costs a second installation on the new host, and a server that is down must be moved too |
 
 A server reports a version only after its revocation list has it, and a network closes revoked links before it delivers another frame. The reports come from the unauthenticated status port, as those for `declare-lost` do.
-An image of a whole host brings back its old manifest. That operator restarts and recovers, so it needs the present gateways or all of its peers.
+An image of a whole host brings back its old manifest. See the independent test below.
 
 ## Changing the witnesses
 
-- **Adding.** The gateway is suspended until every operator and gateway has it. An operator's old image can still lack it, so gateways report how many ids their manifest has, and an operator with fewer does not count them.
+- **Adding.** The gateway is suspended until every operator and gateway has it. An operator's old image can still lack it, so gateways report their membership version, and an operator with an earlier one does not count them.
   Without that check, `GatewayChangeTest` fails.
 - **Removing.** Dropping a witness at once is wrong twice. It may be the only one that knows the last release. And with four gateways, two stale [exclusion records](witness-set.md) are no majority, but with three they are.
   So the first version only revokes it. It falls silent, the leader excludes it through the log, and every other gateway syncs that record. Only then does the second version drop it. Operators may apply that one in any order.
@@ -61,7 +61,7 @@ leaders and served only part of the load for 30 s more. Redundancy took 51 s, wi
 
 The audit's `lose_site`, with epochs of 2 s, violated no promise in 12 faults. At 300 requests a second, the next checkpoint was registered after 1.6, 2.2, 2.4 and 3.7 s. At 1,000 a second and a load average near 90, the last three
 of eight took 7.8, 3.8 and 7.6 s, which misses 5 s. The others were not recorded, nor were that run's logs. In two other runs' logs, the registry's new leader handed over to the third replica after about 2 s and got the
-leadership back within 0.2 s, which failed the requests in flight. Its rule compares the operators that reached each replica at one instant. That is not fixed.
+leadership back within 0.2 s, which failed the requests in flight. Its rule compared the operators that reached each replica at one instant. An advantage must now last 2 s.
 
 The manual's steps, with a directory and an address for each host, at 3,000 messages a second:
 
@@ -78,3 +78,15 @@ No other server restarted, and no promise was violated. The longest gap was 132 
 
 - Adding one gateway to three sites seemed the normal case. It leaves two of four after a site loss, so the command takes several hosts.
 - The first `remove-archive` removed the only complete archive before the new one had started, and the operators then kept their log for a history that nobody had. It now compares the archives first.
+
+## Independent test (model-labelled)
+
+| Trial on real processes | Result |
+| --- | --- |
+| An operator's host image from before `move-node`, and the moved operator's old host, while the other two are paused | The image rejoined without any gateway, and the pair acknowledged two commands. The other two then led a diverging log, and finally stopped answering. Fixed: peers and gateways report `membership_version`, and no recovery ends behind it. Gateways now confirm an operator's move. Registry replicas have the same check, tested in one process |
+| SIGKILL of `move-node` at three steps, and of `add-gateway` and `remove-gateway`, then a repeat | Each continued. `cluster up` failed on the suspended server, and now skips it. After a kill between the last manifest version and the server's start, `add-gateway` refuses until `cluster up` has started it |
+| Moving an operator of each cluster during an announced upgrade | The handoff completed. There was no load, because the trial had removed or moved both gateways that its clients knew, and so it has no check of their history |
+| `--preferred-site` | The leader started there, and followed a change within 4.3 s of the installation |
+| The audit's `lose_site` at 1,000 requests a second, in a run that was cut short | The next checkpoint after 1.5, 0.4, 2.1 s. The cause of the earlier 7.6 and 7.8 s is not established |
+
+The changes to `BundleTest`, `UpgradeChecksTest` and the fixtures change only their setup, and loosen no assertion. Confirmations still use the unauthenticated status port.

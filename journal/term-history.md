@@ -30,3 +30,10 @@ which the archive treats as replaced.
 - The table is part of the state digest, so it needs rules version 5.
 - It assumes, as the archive watermark does, that the new leader's clock is past the replaced entries' times.
 - An archive that restarts serves what it has until it reaches an operator.
+
+## Independent test (model-labelled)
+
+One run on real processes with one archive, which was down while the operators pruned. After a rollback of all disks with `declare-lost` of an operator, it abandoned the replaced entries,
+and the first history read after its start had no replaced trade and named the gap. After a mere leader change it kept a trade from after its last checkpoint.
+
+A recovery can take its term from the clock. By reading the code, its 16 recorded bits then equal the previous term's in 1 of 65,536 cases, and that term's start is not recorded.
