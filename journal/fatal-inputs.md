@@ -59,7 +59,16 @@ The review read the code and ran the existing tests once. It added no scenario.
   fails outside a request, so no expected failure records that case. It still needs a corrected build.
 - The signed approval and announcement have their own tags for an adoption, so an ordinary approval does not verify for one. Without the flag their bytes are unchanged.
 - Applying a certified rejection checks only the operator's output mark, and not the gateways again. The mark is written without a sync. So delete the files in
-  `rejected-inputs/` if a majority has signed, and a corrected build then executes the batch instead. This was not reproduced.
+  `rejected-inputs/` if a majority has signed, and a corrected build then executes the batch instead.
 
-Not tested on real processes: an absent operator that returns, a deposit or an owner's request in the batch, a handoff after a rejection, an exception in a
-parallel window, `upgrade approve --adopt-state`, and an index rebuild or a claim after an adoption.
+## Trials on real processes (model-labelled)
+
+These held: an operator that was absent during the rejection and returned; a resubmitted batch with a withdrawal, beside four deposits; a handoff after a
+rejection; and a claim after an adoption and an index rebuild. In one of two runs that rebuild extended the reported gap back to the start, for an unknown cause.
+
+A stale certificate failed in two ways, while the log still had its entry. It blocked the rejection of a later batch, because `checkOutputMark` throws inside
+`applyRejections`. And with one operator's snapshot directory and output mark removed, it expired an executed withdrawal in that operator's log. That operator
+detected its divergence and stopped serving, and the client's cash stayed right. The proposed fix, which is not built: before any edit, skip a certificate if a
+local operator that holds the original entry has passed it.
+
+Not tested on real processes: separate hosts, load, a deposit or an owner's request in the batch, an exception in a parallel window, and `upgrade approve --adopt-state`.
