@@ -201,3 +201,19 @@ quiet hosts showed the series. In C, one normal thread wrote a block each millis
 
 With writers that were not pinned, the classes did not differ. The sync threads now keep the best-effort class. Wrong guesses on the way were the host's write-back, throttling of real-time threads, deoptimization, and moves of
 sessions. The disk as a whole also stops at times, for 30 to 47 ms in three cases on a busy host.
+
+## Comparison with 02c7b2fe
+
+`reference.toml`, alternated on one contended host, in the order of the rows. Times are in milliseconds. Nothing was refused, and no check failed or was skipped.
+
+| Build | Steal, s | p50 | p99 | p99.9 | Maximum | Worst 1 s p99 | Feed p99 | Registration, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 02c7b2fe | 391 | 1.05 | 4.64 | 7.9 | 51 | 10.9 | 14.0 | 28.6 |
+| 37d689d9 | 92 | 0.96 | 4.22 | 8.1 | 26 | 13.6 | 14.7 | 16.4 |
+| 02c7b2fe | 41 | 0.90 | 3.70 | 5.9 | 21 | 10.6 | 11.0 | 33.4 |
+| 37d689d9 | 34 | 0.84 | 2.34 | 3.8 | 8.2 | 4.2 | 6.0 | 16.5 |
+| 02c7b2fe | 66 | 0.92 | 4.00 | 6.1 | 24 | 6.9 | 12.5 | 30.8 |
+| 37d689d9 | 23 | 0.89 | 3.01 | 4.5 | 16 | 5.1 | 7.0 | 16.2 |
+
+The new build had less steal in every pair, so its lower p99 is not shown to be a gain. On a quiet host the earlier code had 1.34 to 2.10 ms. Neither build had a
+series of stalls here, so these runs do not test that fix. Registration takes half as long.
