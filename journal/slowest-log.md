@@ -217,3 +217,13 @@ sessions. The disk as a whole also stops at times, for 30 to 47 ms in three case
 
 The new build had less steal in every pair, so its lower p99 is not shown to be a gain. On a quiet host the earlier code had 1.34 to 2.10 ms. Neither build had a
 series of stalls here, so these runs do not test that fix. Registration takes half as long.
+
+`growth.toml` with only a warm-up of 25 s and 40 s at 1,000,000/s, and epochs of 40 s, likewise alternated:
+
+| Build | Steal, s | p99 | Maximum | Refused, % | Feed p99 |
+| --- | --- | --- | --- | --- | --- |
+| 02c7b2fe | 70, 16, 25 | 95, 42, 22 | 524, 102, 59 | 1.1, 0.39, 0 | 307, 134, 31 |
+| 37d689d9 | 91, 22, 3 | 101, 92, 29 | 305, 332, 78 | 0.67, 0.05, 0.08 | 401, 108, 23 |
+
+The new build's p99 is higher in every pair, in the third with less steal, so this may be a regression. Two changes could explain it, and neither was run alone:
+the engine takes longer for each message, and a brief backlog now waits where it was refused.
