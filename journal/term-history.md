@@ -37,3 +37,5 @@ One run on real processes with one archive, which was down while the operators p
 and the first history read after its start had no replaced trade and named the gap. After a mere leader change it kept a trade from after its last checkpoint.
 
 A recovery can take its term from the clock. By reading the code, its 16 recorded bits then equal the previous term's in 1 of 65,536 cases, and that term's start is not recorded.
+So an entry no longer carries bits of the Raft term. A new leader takes the last recorded tag plus one, which cannot equal it. More bits would have
+changed the entry header, and only made the collision rarer.

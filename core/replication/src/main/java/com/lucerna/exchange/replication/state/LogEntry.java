@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <pre>
  *  0 uint8 format version
  *  1 uint8 {@link EntryKind}
- *  2 uint16 low bits of the Raft term in which it was first logged; 0 from earlier releases
+ *  2 uint16 {@link TermHistory#getNextTermTag} of the leader that first logged it; 0 from earlier releases
  *  4 int32 generation of the cluster that first logged the entry
  *  8 int64 input position
  * 16 int64 log time in Unix milliseconds
@@ -55,8 +55,8 @@ public final class LogEntry {
         putExpectedHashPrefix(buffer, offset, NO_EXPECTED_HASH);
     }
 
-    public static void putTerm(MutableDirectBuffer buffer, int offset, long term) {
-        buffer.putShort(offset + TERM_OFFSET, (short) term, LITTLE_ENDIAN);
+    public static void putTermTag(MutableDirectBuffer buffer, int offset, short termTag) {
+        buffer.putShort(offset + TERM_OFFSET, termTag, LITTLE_ENDIAN);
     }
 
     public static void putExpectedHashPrefix(MutableDirectBuffer buffer, int offset, long hashPrefix) {

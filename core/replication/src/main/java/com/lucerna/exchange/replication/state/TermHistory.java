@@ -26,6 +26,11 @@ public record TermHistory(List<TermStart> starts) {
         starts = List.copyOf(starts);
     }
 
+    /** Returns the tag for the entries of a leader that continues this history. It differs from the last recorded one. */
+    public short getNextTermTag() {
+        return (short) (starts.isEmpty() ? 1 : starts.getLast().termId() + 1);
+    }
+
     /** Returns the history after {@code entry}. A new cluster may rebuild COMMIT without its term, so that starts none. */
     TermHistory applyEntry(LogEntry entry) {
         if ((!starts.isEmpty() && starts.getLast().termId() == entry.getTermId())

@@ -83,14 +83,13 @@ class ClusterStateTest {
                 .hasMessageContaining("formatVersion=9");
     }
 
-    /** Returns the number of steps that took effect. */
     @Test
     void recordsTheStartOfEachRecentTermThroughASnapshot() {
         ClusterState current = ClusterState.createGenesis(BLUE, RulesVersion.V5);
         var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
         for (long position = 1; position <= 2 * (TermHistory.MAX_TERM_COUNT + 1); position++) {
             LogEntry.putHeader(buffer, 0, EntryKind.BATCH, BLUE, position, 10 * position);
-            LogEntry.putTerm(buffer, 0, 65_000 + (position + 1) / 2);
+            LogEntry.putTermTag(buffer, 0, (short) (65_000 + (position + 1) / 2));
             current.applyEntry(new LogEntry().wrap(buffer, 0, buffer.capacity()));
         }
         byte[] bytes = new ClusterChunk(current, new byte[OutputChain.HASH_BYTES]).encode();
@@ -102,6 +101,19 @@ class ClusterStateTest {
                 .containsExactly(Long.MAX_VALUE, 30L, 30L, 50L);
     }
 
+    @Test
+    void recordsEveryLeaderWhenTheTermTagWraps() {
+        ClusterState current = ClusterState.createGenesis(BLUE, RulesVersion.V5);
+        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
+        for (long position = 1; position <= (1 << Short.SIZE) + 2; position++) {
+            LogEntry.putHeader(buffer, 0, EntryKind.BATCH, BLUE, position, 10 * position);
+            LogEntry.putTermTag(buffer, 0, current.getTermHistory().getNextTermTag());
+            current.applyEntry(new LogEntry().wrap(buffer, 0, buffer.capacity()));
+            assertThat(current.getTermHistory().getMinTimeMs(position)).isEqualTo(10 * position);
+        }
+    }
+
+    /** Returns the number of steps that took effect. */
     private long applySteps(String steps) {
         long effectCount = 0;
         for (String step : steps.split(" +", -1)) {

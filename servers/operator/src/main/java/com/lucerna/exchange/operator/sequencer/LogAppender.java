@@ -36,6 +36,7 @@ public final class LogAppender {
     private long cycleTimeNs;
     private ClusterState projectedState = ClusterState.createGenesis(0, 0);
     private long projectedTerm = NO_TERM;
+    private short termTag;
     private long lastAppendedTerm = NO_TERM;
     private long lastAppendedIndex;
     private long outstandingBytes;
@@ -66,6 +67,7 @@ public final class LogAppender {
             if (progress.getHashedIndex() >= Math.max(raft.getTermStartIndex(), ownLastIndex)) {
                 projectedState = replica.getSubmittedState().copy();
                 projectedTerm = raft.getTerm();
+                termTag = projectedState.getTermHistory().getNextTermTag();
                 outstanding.clear();
                 outstandingBytes = 0;
                 lastDoneAppendNs = nowNs - 1;
@@ -113,7 +115,7 @@ public final class LogAppender {
     /** Fills in the header that starts at {@code offset} and appends the entry. Returns false if the log is full. */
     public boolean appendEntry(EntryKind kind, long timeMs, MutableDirectBuffer buffer, int offset, int length) {
         LogEntry.putHeader(buffer, offset, kind, generation, projectedState.getPosition() + 1, timeMs);
-        LogEntry.putTerm(buffer, offset, projectedTerm);
+        LogEntry.putTermTag(buffer, offset, termTag);
         return appendEncodedEntry(buffer, offset, length);
     }
 
