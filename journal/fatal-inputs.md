@@ -58,8 +58,7 @@ The review read the code and ran the existing tests once. It added no scenario.
 - `FatalInputTest` keeps its assertion and time limits, and also asserts that the batch was not verified. Its fault is narrower: `FailingEngine` no longer
   fails outside a request, so no expected failure records that case. It still needs a corrected build.
 - The signed approval and announcement have their own tags for an adoption, so an ordinary approval does not verify for one. Without the flag their bytes are unchanged.
-- Applying a certified rejection checks only the operator's output mark, and not the gateways again. The mark is written without a sync. So delete the files in
-  `rejected-inputs/` if a majority has signed, and a corrected build then executes the batch instead.
+- Applying a certified rejection checks only the operator's output mark, and not the gateways again. The mark is written without a sync.
 
 ## Trials on real processes (model-labelled)
 
@@ -68,7 +67,10 @@ rejection; and a claim after an adoption and an index rebuild. In one of two run
 
 A stale certificate failed in two ways, while the log still had its entry. It blocked the rejection of a later batch, because `checkOutputMark` throws inside
 `applyRejections`. And with one operator's snapshot directory and output mark removed, it expired an executed withdrawal in that operator's log. That operator
-detected its divergence and stopped serving, and the client's cash stayed right. The proposed fix, which is not built: before any edit, skip a certificate if a
-local operator that holds the original entry has passed it.
+detected its divergence and stopped serving, and the client's cash stayed right.
+
+The command had applied every certificate in the directory. Now it always replays first, and changes only the entry on which its build fails, after it has checked
+the marks of all local operators that hold that entry. Skipping only the certificates that a local operator has passed would have left a host with one operator
+unprotected. The cost is a second replay on separate hosts, and an operator that was away must run the command with the build that fails.
 
 Not tested on real processes: separate hosts, load, a deposit or an owner's request in the batch, an exception in a parallel window, and `upgrade approve --adopt-state`.

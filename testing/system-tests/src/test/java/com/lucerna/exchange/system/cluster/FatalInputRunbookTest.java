@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Rejects a request on which every engine fails, with the faulty build still running afterwards. */
@@ -84,6 +85,47 @@ final class FatalInputRunbookTest extends RunbookFixture {
         Node.listGateways(exchange.getDeployment()).forEach(cluster::killNode);
         assertThat(runCommand(build, 1)).contains("does not report which results");
         assertThat(runCommand(build, 1, "--accept-loss")).contains("operator-1-0 has released results");
+    }
+
+    @Test
+    void certificateOfABatchThatWasExecutedChangesNothing() throws Exception {
+        exchange.close();
+        exchange = new TestExchange(directory.resolve("long-epochs"), TimeUnit.DAYS.toMillis(1));
+        cluster = exchange.getCluster();
+        JavaLauncher build = BlockingBuild.createFatalLauncher(directory.resolve("build"));
+        JavaLauncher correctedBuild = JavaLauncher.forThisBuild();
+        cluster.listOperators().forEach(node -> cluster.setLauncher(node, build));
+        Path signatureDirectory = exchange.getDeployment().directory().resolve("rejected-inputs");
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            CompletableFuture<CommandResult> result = submitFatalRequest(trader);
+            Files.createFile(directory.resolve("build/throw"));
+            List<Path> hiddenLogs = new ArrayList<>(List.of(hideLog(0), hideLog(1), hideLog(2)));
+            Path collectedDirectory = Files.createDirectory(directory.resolve("collected"));
+            for (int operatorId = 0; operatorId < 2; operatorId++) {
+                restoreLog(operatorId, hiddenLogs.get(operatorId));
+                assertThat(runCommand(build, 0)).contains("A majority has not signed");
+                hideLog(operatorId);
+                try (Stream<Path> files = Files.list(signatureDirectory)) {
+                    for (Path file : files.toList()) {
+                        Files.move(file, collectedDirectory.resolve(file.getFileName()));
+                    }
+                }
+            }
+            Files.move(collectedDirectory, signatureDirectory, StandardCopyOption.REPLACE_EXISTING);
+            for (int operatorId = 0; operatorId < 3; operatorId++) {
+                restoreLog(operatorId, hiddenLogs.get(operatorId));
+            }
+            cluster.listOperators().forEach(node -> cluster.setLauncher(node, correctedBuild));
+            cluster.start();
+            assertThat(result.get(1, TimeUnit.MINUTES).code()).isEqualTo(ResultCode.OK);
+        }
+        cluster.stopNodes(cluster.listOperators());
+        Files.move(exchange.getDeployment().getSnapshotDirectory("operator-1-0"), directory.resolve("lost-volume"));
+
+        assertThat(runCommand(correctedBuild, 1))
+                .contains("nothing is rejected")
+                .doesNotContain("has rejected");
+        assertThat(runCommand(build, 1)).contains("has released results").doesNotContain("has rejected");
     }
 
     private static Commands createFatalRequest() {

@@ -22,7 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,15 +64,23 @@ public final class RejectInputCommand implements Subcommand, Runnable {
         if (operators.isEmpty()) {
             throw new UserInputException("this host has no log of an operator of generation=" + generation);
         }
+        // Only the entry on which this build fails can change, so a certificate of a batch that was executed after all
+        // is inert.
+        InputRejection rejection = findRejection(cluster, operators);
         var signatures = new RejectionSignatures(cluster.getDeployment());
-        if (!applyRejections(cluster, operators, signatures.listCertifiedRejections(generation))) {
-            signRejection(cluster, operators, findRejection(cluster, operators), signatures);
-            if (!applyRejections(cluster, operators, signatures.listCertifiedRejections(generation))) {
+        if (!signatures.isCertified(rejection)) {
+            signRejection(cluster, operators, rejection, signatures);
+            if (!signatures.isCertified(rejection)) {
                 System.out.println("A majority has not signed yet. Copy the other operators' files into "
                         + signatures.getDirectory() + ", and repeat this command.");
                 return;
             }
         }
+        editEntries(cluster, operators, rejection, (operator, entry) -> {
+            OfflineLogEditor.replacePayload(
+                    openLogVolume(cluster, operator), rejection.logIndex(), RejectedBatch.expireRequests(entry));
+            System.out.println(operator.getName() + " has rejected the requests of position=" + rejection.position());
+        });
         System.out.println("Start the operators.");
     }
 
@@ -112,14 +120,11 @@ public final class RejectInputCommand implements Subcommand, Runnable {
             LocalCluster cluster, List<Node> operators, InputRejection rejection, RejectionSignatures signatures) {
         // The first check keeps an exchange running that has passed the entry, and only the second one is final.
         checkGateways(cluster, rejection);
-        for (Node operator : operators) {
-            editEntry(cluster, operator, rejection, _ -> {
-                checkGateways(cluster, rejection);
-                signatures.signRejection(rejection, operator);
-                System.out.println(
-                        operator.getName() + " has signed the rejection of position=" + rejection.position());
-            });
-        }
+        editEntries(cluster, operators, rejection, (operator, _) -> {
+            checkGateways(cluster, rejection);
+            signatures.signRejection(rejection, operator);
+            System.out.println(operator.getName() + " has signed the rejection of position=" + rejection.position());
+        });
     }
 
     private void checkGateways(LocalCluster cluster, InputRejection rejection) {
@@ -143,42 +148,24 @@ public final class RejectInputCommand implements Subcommand, Runnable {
         }
     }
 
-    /** Returns whether any log has changed. */
-    private static boolean applyRejections(
-            LocalCluster cluster, List<Node> operators, List<InputRejection> rejections) {
-        boolean hasChanged = false;
-        for (InputRejection rejection : rejections) {
-            for (Node operator : operators) {
-                hasChanged |= editEntry(cluster, operator, rejection, entry -> {
-                    OfflineLogEditor.replacePayload(
-                            openLogVolume(cluster, operator),
-                            rejection.logIndex(),
-                            RejectedBatch.expireRequests(entry));
-                    System.out.println(
-                            operator.getName() + " has rejected the requests of position=" + rejection.position());
-                });
+    /** Stops each operator whose log holds the entry, and runs {@code action} under that log's lock, unless one has passed the entry. */
+    private static void editEntries(
+            LocalCluster cluster, List<Node> operators, InputRejection rejection, BiConsumer<Node, LogEntry> action) {
+        List<Node> holders = operators.stream()
+                .filter(operator ->
+                        readEntry(openLogVolume(cluster, operator), rejection).isPresent())
+                .toList();
+        holders.forEach(operator -> checkOutputMark(cluster, operator, rejection));
+        for (Node operator : holders) {
+            cluster.stopNodes(List.of(operator));
+            Volume volume = openLogVolume(cluster, operator);
+            Runnable releaseLock = volume.acquireLock();
+            try {
+                checkOutputMark(cluster, operator, rejection);
+                readEntry(volume, rejection).ifPresent(entry -> action.accept(operator, entry));
+            } finally {
+                releaseLock.run();
             }
-        }
-        return hasChanged;
-    }
-
-    /** Stops {@code operator} and runs {@code action} under the lock of its log, if that holds the entry. Returns whether it does. */
-    private static boolean editEntry(
-            LocalCluster cluster, Node operator, InputRejection rejection, Consumer<LogEntry> action) {
-        Volume volume = openLogVolume(cluster, operator);
-        if (readEntry(volume, rejection).isEmpty()) {
-            return false;
-        }
-        checkOutputMark(cluster, operator, rejection);
-        cluster.stopNodes(List.of(operator));
-        Runnable releaseLock = volume.acquireLock();
-        try {
-            checkOutputMark(cluster, operator, rejection);
-            Optional<LogEntry> entry = readEntry(volume, rejection);
-            entry.ifPresent(action);
-            return entry.isPresent();
-        } finally {
-            releaseLock.run();
         }
     }
 

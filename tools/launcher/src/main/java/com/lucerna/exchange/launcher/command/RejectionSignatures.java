@@ -7,7 +7,6 @@ import com.lucerna.exchange.checkpoint.InputRejection;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
@@ -17,11 +16,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -46,31 +43,25 @@ record RejectionSignatures(Deployment deployment) {
                 DurableFiles.Access.PUBLIC);
     }
 
-    /** Returns the rejections of this exchange's present history that a majority of {@code generation} has signed. */
-    List<InputRejection> listCertifiedRejections(int generation) {
-        ClusterDescription cluster = DeploymentIdentities.describeCluster(deployment.loadCluster(generation));
-        long historyId = ExchangeHistory.loadHistory(deployment).historyId();
-        Map<InputRejection, Set<Integer>> signerIds = new HashMap<>();
+    /** Returns whether a majority of its generation has signed {@code rejection}. */
+    boolean isCertified(InputRejection rejection) {
+        ClusterDescription cluster =
+                DeploymentIdentities.describeCluster(deployment.loadCluster(rejection.generation()));
+        Set<Integer> signerIds = new HashSet<>();
         for (Path file : listFiles()) {
             try {
                 var reader = new CanonicalReader(
                         HexFormat.of().parseHex(TomlFiles.readText(file).strip()));
-                InputRejection rejection = InputRejection.readFrom(reader);
+                InputRejection signed = InputRejection.readFrom(reader);
                 MemberSignature signature = MemberSignature.readFrom(reader);
-                if (rejection.generation() == generation && cluster.verifySignature(rejection, signature)) {
-                    signerIds.computeIfAbsent(rejection, _ -> new HashSet<>()).add(signature.memberId());
+                if (signed.equals(rejection) && cluster.verifySignature(rejection, signature)) {
+                    signerIds.add(signature.memberId());
                 }
             } catch (IllegalArgumentException e) {
                 throw new UserInputException("file=" + file + " is no signature of a rejection: " + e.getMessage(), e);
             }
         }
-        return signerIds.entrySet().stream()
-                .filter(entry -> entry.getValue().size() >= cluster.getMajorityCount())
-                .map(Map.Entry::getKey)
-                .filter(rejection ->
-                        rejection.exchangeId().equals(deployment.exchange().exchangeId())
-                                && rejection.historyId() == historyId)
-                .toList();
+        return signerIds.size() >= cluster.getMajorityCount();
     }
 
     private List<Path> listFiles() {
