@@ -279,8 +279,8 @@ final class SubscriptionTest {
             fixture.pauseThread(pauseMs);
             fixture.advanceTime(1);
             assertThat(link.answerHeartbeats())
-                    .as("one for the silence, and at most one periodic")
-                    .isBetween(1, 2);
+                    .as("one for the silence, and a periodic one after a pause")
+                    .isEqualTo(pauseMs == 0 ? 1 : 2);
         }
 
         assertThat(fixture.notifications).containsExactly("accepted", "event 5");

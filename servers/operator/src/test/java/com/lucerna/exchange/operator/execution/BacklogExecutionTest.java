@@ -96,10 +96,10 @@ final class BacklogExecutionTest {
             pipeline.markSubmitted(load);
             int submittedCount = 0;
             for (Iterator<LogEntry> remaining = entries.iterator(); prefixes.size() < entries.size(); ) {
-                // In the first half each burst waits for the last, so that its runs do not depend on the hasher's
-                // speed.
-                boolean isBurstDue = submittedCount == prefixes.size() || submittedCount > ENTRY_COUNT / 2;
-                for (int count = isBurstDue ? 300 + random.nextInt(300) : 0;
+                // In the first half each burst is long and waits for the last, so that its runs do not depend on the
+                // hasher's speed.
+                int firstHalfCount = submittedCount == prefixes.size() ? 300 + random.nextInt(300) : 0;
+                for (int count = submittedCount > ENTRY_COUNT / 2 ? random.nextInt(600) : firstHalfCount;
                         count > 0 && remaining.hasNext() && pipeline.canSubmit();
                         count--) {
                     submittedCount++;
