@@ -16,6 +16,7 @@ final class RunTotals {
     private long acknowledgedCount;
     private long refusedCount;
     private long unknownCount;
+    private long liquidationCount;
     private long checkpointCount;
     private long committedUpgradeCount;
     private long abortedUpgradeCount;
@@ -27,6 +28,7 @@ final class RunTotals {
         acknowledgedCount += result.acknowledgedCount();
         refusedCount += result.refusedCount();
         unknownCount += result.unknownCount();
+        liquidationCount += result.liquidationCount();
         checkpointCount += result.checkpointCount();
         committedUpgradeCount += result.committedUpgradeCount();
         abortedUpgradeCount += result.abortedUpgradeCount();
@@ -47,6 +49,7 @@ final class RunTotals {
                 """
                 seeds:       %,d passed, %,d failed, in %.1f s (%,d s simulated)
                 requests:    %,d acknowledged, %,d refused, %,d unknown at first
+                risk:        %,d liquidations
                 faults:      %,d of %d kinds
                 checkpoints: %,d registered
                 upgrades:    %,d completed, %,d aborted""",
@@ -57,6 +60,7 @@ final class RunTotals {
                 acknowledgedCount,
                 refusedCount,
                 unknownCount,
+                liquidationCount,
                 faultCounts.values().stream().mapToLong(Integer::longValue).sum(),
                 faultCounts.size(),
                 checkpointCount,

@@ -18,6 +18,7 @@ public record RunResult(
         long acknowledgedCount,
         long refusedCount,
         long unknownCount,
+        long liquidationCount,
         int checkpointCount,
         int committedUpgradeCount,
         int abortedUpgradeCount,

@@ -17,7 +17,9 @@ public enum Scenario {
     /** The same in blue or in green, at a step of the handoff. */
     UPGRADE_WITH_LOST_DISK,
     /** Three sites with delays between them. One at a time is lost silently, and survivors restart meanwhile. */
-    SITE_LOSS;
+    SITE_LOSS,
+    /** Overlapping faults in three sites, while price gaps liquidate isolated positions and fire stops and quote protection. */
+    VOLATILE_MARKET;
 
     private static final int LOST_DISK_COUNT = 3;
     private static final long MIXED_DURATION_MS = 5_000;
@@ -27,10 +29,14 @@ public enum Scenario {
         return values()[Math.floorMod(seed, values().length)];
     }
 
+    boolean hasSites() {
+        return this == SITE_LOSS || this == VOLATILE_MARKET;
+    }
+
     /** An upgrade starts from a release's rules, and any other run with those of a new exchange. */
     int getFirstRulesVersion() {
         return switch (this) {
-            case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK, SITE_LOSS -> RulesVersion.CURRENT;
+            case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK, SITE_LOSS, VOLATILE_MARKET -> RulesVersion.CURRENT;
             case UPGRADE, UPGRADE_WITH_LOST_DISK -> RulesVersion.V2;
             case UPGRADE_WITH_MIXED_FAULTS -> RulesVersion.V3;
         };
@@ -51,6 +57,11 @@ public enum Scenario {
             }
             case UPGRADE_WITH_LOST_DISK -> Upgrades.runWithLostDisk(simulation);
             case SITE_LOSS -> new Sites(simulation).runSiteLosses();
+            case VOLATILE_MARKET -> {
+                simulation.workload.addVolatileMarket();
+                new Sites(simulation).delayRoutes();
+                simulation.runForMs(FaultSchedules.scheduleMixedFaults(simulation, MIXED_DURATION_MS));
+            }
         }
     }
 }

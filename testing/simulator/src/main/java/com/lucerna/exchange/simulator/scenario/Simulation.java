@@ -93,7 +93,7 @@ public final class Simulation {
         Shape shape = Shape.drawShape(seed);
         return runScript(
                 seed,
-                scenario == Scenario.SITE_LOSS ? Sites.extendShape(shape) : shape,
+                scenario.hasSites() ? Sites.extendShape(shape) : shape,
                 scenario.getFirstRulesVersion(),
                 plantedBug,
                 trace,
@@ -160,6 +160,7 @@ public final class Simulation {
                 environment.checks().gaps.getAcknowledgedCount(),
                 workload.getRefusedCount(),
                 workload.getUnknownCount(),
+                workload.getLiquidationCount(),
                 registry.getCheckpoints(RegistryStatus.NO_EPOCH, Registry.MAX_PAGE_LENGTH)
                         .size(),
                 committedUpgradeCount,

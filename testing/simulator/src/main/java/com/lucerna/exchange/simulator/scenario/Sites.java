@@ -60,6 +60,13 @@ record Sites(Simulation simulation) {
                 listServers(site).stream().map(Server::cutPower).toList());
     }
 
+    /** Gives each pair of sites a random delay. */
+    void delayRoutes() {
+        for (int site = 0; site < SITE_COUNT; site++) {
+            delayRoutesToNextSite(site, simulation.environment.scheduler().drawLogUniform(1, MAX_ONE_WAY_DELAY_MS));
+        }
+    }
+
     void delayRoutesToNextSite(int site, long oneWayDelayMs) {
         simulation
                 .environment
@@ -84,9 +91,7 @@ record Sites(Simulation simulation) {
         Scheduler scheduler = simulation.environment.scheduler();
         SimulatedCluster cluster = simulation.getActiveCluster();
         FaultInjector injector = simulation.injector;
-        for (int site = 0; site < SITE_COUNT; site++) {
-            delayRoutesToNextSite(site, scheduler.drawLogUniform(1, MAX_ONE_WAY_DELAY_MS));
-        }
+        delayRoutes();
         if (scheduler.getRandom().nextBoolean()) {
             preferSite(scheduler.getRandom().nextInt(SITE_COUNT));
         }

@@ -32,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One account that sends random commands and reads, and follows the markets' streams and its own. */
 final class Trader implements SessionListener {
@@ -54,6 +55,7 @@ final class Trader implements SessionListener {
     private final long[] marketSequences = new long[Checks.MARKET_COUNT + 1];
     private long accountSequence;
     private int disconnectCount;
+    private @Nullable VolatileMarket volatileMarket;
 
     Trader(Scheduler scheduler, Checks checks, SessionGroup group, SessionOptions options, int accountId) {
         this.accountId = accountId;
@@ -81,13 +83,21 @@ final class Trader implements SessionListener {
         }
     }
 
+    void setVolatileMarket(VolatileMarket market) {
+        volatileMarket = market;
+    }
+
     private void addRandomCommand() {
+        if (volatileMarket != null && random.nextInt(3) == 0) {
+            addVolatileMarketCommand(volatileMarket);
+            return;
+        }
         int choice = random.nextInt(100);
         int marketId = random.nextInt(1, Checks.MARKET_COUNT + 1);
         if (choice < 25 && !openOrderIds.isEmpty()) {
             addCancel(openOrderIds.remove(random.nextInt(openOrderIds.size())));
         } else if (choice < 33 && !openOrderIds.isEmpty()) {
-            commands.amendOrder(openOrderIds.get(random.nextInt(openOrderIds.size())), drawPriceTicks(), 0);
+            commands.amendOrder(openOrderIds.get(random.nextInt(openOrderIds.size())), drawPriceTicks(marketId), 0);
             handlers.add(_ -> {});
         } else if (choice < 36) {
             addWithdrawal(random.nextLong(1, 1_000_000));
@@ -99,7 +109,7 @@ final class Trader implements SessionListener {
                     .setLimit(
                             marketId,
                             random.nextBoolean() ? Side.BUY : Side.SELL,
-                            drawPriceTicks(),
+                            drawPriceTicks(marketId),
                             random.nextLong(1, 10));
             if (choice < 47) {
                 order.setTimeInForce(TimeInForce.IOC);
@@ -111,8 +121,28 @@ final class Trader implements SessionListener {
         }
     }
 
-    private long drawPriceTicks() {
-        return MID_PRICE_TICKS + random.nextLong(-8, 9);
+    private void addVolatileMarketCommand(VolatileMarket market) {
+        switch (random.nextInt(3)) {
+            case 0 -> addOrder(market.drawStopOrder(), checks.durability.createMarker(), _ -> {});
+            case 1 -> {
+                market.addQuote(commands);
+                handlers.add(result -> {
+                    if (result.code() == ResultCode.OK) {
+                        client.checker.checkTakenIds(result.sequence(), result.orderId(), 1);
+                    }
+                });
+            }
+            default -> {
+                market.addControl(commands);
+                handlers.add(_ -> {});
+            }
+        }
+    }
+
+    private long drawPriceTicks(int marketId) {
+        boolean isVolatile = volatileMarket != null && marketId == VolatileMarket.MARKET_ID;
+        return (isVolatile ? requireNonNull(volatileMarket).getMidPriceTicks() : MID_PRICE_TICKS)
+                + random.nextLong(-8, 9);
     }
 
     /** Places an order that rests, and passes its id to {@code handler} once it is acknowledged. Returns its sequence number. */

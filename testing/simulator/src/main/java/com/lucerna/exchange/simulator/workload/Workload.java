@@ -22,6 +22,7 @@ import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.check.Checks;
@@ -46,6 +47,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of a run. Its public methods advance the simulation, and report a violation if a step does not end. */
 public final class Workload {
@@ -75,6 +77,8 @@ public final class Workload {
     private final long maxIntervalMs;
     private long answerLimitMs = DEFAULT_ANSWER_LIMIT_MS;
     private boolean isTrading;
+    private @Nullable VolatileMarket volatileMarket;
+    private long liquidationCount;
 
     public Workload(Environment environment) {
         scheduler = environment.scheduler();
@@ -209,7 +213,33 @@ public final class Workload {
         int[] marketIds = IntStream.rangeClosed(1, Checks.MARKET_COUNT).toArray();
         long[] prices = random.longs(marketIds.length, Trader.MID_PRICE_TICKS - 5, Trader.MID_PRICE_TICKS + 6)
                 .toArray();
+        if (volatileMarket != null) {
+            prices[VolatileMarket.MARKET_ID - 1] = volatileMarket.getMidPriceTicks();
+        }
         return new Commands().reportPrices(marketIds, prices);
+    }
+
+    /** Adds price gaps and the commands of rules version 5. Call it before the first order, because half of the traders isolate their margin. */
+    public void addVolatileMarket() {
+        boolean wasTrading = isTrading;
+        isTrading = false;
+        var market = new VolatileMarket(scheduler.getRandom().split());
+        for (Trader trader : traders) {
+            trader.setVolatileMarket(market);
+            if (trader.accountId % 2 == 0) {
+                submitUntilAcknowledged(
+                        trader.client,
+                        () -> new Commands().setMarginMode(VolatileMarket.MARKET_ID, MarginMode.ISOLATED));
+            }
+        }
+        volatileMarket = market;
+        repeatWhileTrading(1_500, market::drawGap);
+        isTrading = wasTrading;
+    }
+
+    /** Returns the exchange's count at the final check. */
+    public long getLiquidationCount() {
+        return liquidationCount;
     }
 
     private void submitUntilAcknowledged(CheckedSession client, Supplier<Commands> command) {
@@ -369,6 +399,7 @@ public final class Workload {
         waitUntil("a checkpoint after position=" + position, () -> treasury.getCheckpointPosition() >= position);
         waitForDeposits();
         ExchangeStatistics statistics = readStatistics();
+        liquidationCount = statistics.liquidationCount();
         checkBalances(statistics);
         checkStreams();
         waitUntil("the last outcomes", () -> listSessions().allMatch(client -> client.getPendingRequestCount() == 0));

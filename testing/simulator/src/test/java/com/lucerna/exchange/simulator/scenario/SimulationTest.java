@@ -11,10 +11,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
+    private static final int SEED_COUNT = Boolean.getBoolean("lucerna.fullSize") ? 32 : 3;
+
     @ParameterizedTest
     @EnumSource(Scenario.class)
     void passesRandomSeedsAndRepeatsThemExactly(Scenario scenario) {
-        List<RunResult> results = LongStream.of(1, 2, 3, 1)
+        List<RunResult> results = LongStream.concat(LongStream.rangeClosed(1, SEED_COUNT), LongStream.of(1))
                 .parallel()
                 .mapToObj(seed -> Simulation.runScenario(seed, scenario, PlantedBug.NONE, null))
                 .toList();
@@ -24,6 +26,9 @@ class SimulationTest {
             assertThat(result.acknowledgedCount()).isGreaterThan(100);
         });
         assertThat(results.getLast()).isEqualTo(results.getFirst());
+        if (scenario == Scenario.VOLATILE_MARKET) {
+            assertThat(results).anyMatch(result -> result.liquidationCount() > 0);
+        }
     }
 
     @ParameterizedTest
