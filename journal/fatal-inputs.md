@@ -63,7 +63,8 @@ The review read the code and ran the existing tests once. It added no scenario.
 ## Trials on real processes (model-labelled)
 
 These held: an operator that was absent during the rejection and returned; a resubmitted batch with a withdrawal, beside four deposits; a handoff after a
-rejection; and a claim after an adoption and an index rebuild. In one of two runs that rebuild extended the reported gap back to the start, for an unknown cause.
+rejection; and a claim after an adoption and an index rebuild. In one of two runs that rebuild extended the reported gap back to the start, because the indexer discarded its unwritten batch at the entry that differed, and a
+rebuild runs so fast that this batch held the whole history. It now writes that batch first, as it does before a hole or a damaged segment.
 
 A stale certificate failed in two ways, while the log still had its entry. It blocked the rejection of a later batch, because `checkOutputMark` throws inside
 `applyRejections`. And with one operator's snapshot directory and output mark removed, it expired an executed withdrawal in that operator's log. That operator

@@ -25,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.reference.ArchivedHistory.PriceSample;
+import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,30 @@ final class HistoryIndexTest {
                 assertThat(gap.fromTimeMs()).isLessThanOrEqualTo(history.getTimeMs(150));
                 assertThat(gap.toTimeMs()).isEqualTo(history.getTimeMs(300));
             });
+        }
+    }
+
+    @Test
+    void keepsTheRowsBeforeAnEntryWithOtherOutputs() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            int failingPosition = history.fillsByPosition.floorKey(200L).intValue();
+            int precedingPosition =
+                    history.fillsByPosition.lowerKey((long) failingPosition).intValue();
+            byte[] failingEntry = history.getEntry(failingPosition).copyBytes();
+            LogEntry.putExpectedHashPrefix(new UnsafeBuffer(failingEntry), 0, 1);
+            history.statePositions.add(0L);
+            for (int position = 1; position < failingPosition; position++) {
+                history.writer.appendEntry(history.getEntry(position));
+            }
+            history.writer.appendEntry(LogEntry.fromBytes(failingEntry));
+
+            history.indexer.doWork();
+
+            assertThat(history.indexer.findAlarm().orElseThrow()).contains("differs");
+            assertThat(history.indexer.hasRowsAfter(precedingPosition - 1, history.getTimeMs(precedingPosition - 1)))
+                    .isTrue();
+            assertThat(history.indexer.hasRowsAfter(failingPosition - 1, history.getTimeMs(failingPosition - 1)))
+                    .isFalse();
         }
     }
 

@@ -273,11 +273,9 @@ public final class HistoryIndexer implements Agent {
                 break;
             }
             int startOffset = batch.outputs.getLength();
-            LogEntry entry = executeNextEntry(current.replay);
+            LogEntry entry = executeNextEntry(current);
             if (entry == null) {
-                submitBatch(current);
-                // A failure of these writes must not become part of the gap.
-                write.join();
+                flushBatch(current);
                 minStartPosition = state.getPosition() + 1;
                 endRun();
                 return 1;
@@ -301,18 +299,30 @@ public final class HistoryIndexer implements Agent {
             }
         }
         if (isBatchFull() || (write.isDone() && isBatchDue(state.getPosition()))) {
-            submitBatch(current);
+            submitBatch(
+                    current,
+                    new IndexedState(
+                            state.getPosition(), state.getTimeMs(), current.accounts.listAccountsWithVoidedOrders()));
         }
         return entryCount;
     }
 
-    private @Nullable LogEntry executeNextEntry(ArchiveReplay replay) {
-        executingPosition.setRelease(replay.getState().getPosition() + 1);
+    private @Nullable LogEntry executeNextEntry(Run current) {
+        executingPosition.setRelease(current.replay.getState().getPosition() + 1);
         try {
-            return replay.executeNextEntry(batch.outputs);
+            return current.replay.executeNextEntry(batch.outputs);
+        } catch (DamagedArchiveException | OutputMismatchException e) {
+            flushBatch(current);
+            throw e;
         } finally {
             executingPosition.setRelease(EngineStallDetector.IDLE);
         }
+    }
+
+    /** Writes the rows before an entry that the run cannot pass, so that neither they nor a failed write become part of the gap. */
+    private void flushBatch(Run current) {
+        submitBatch(current, IndexedState.NONE);
+        write.join();
     }
 
     /** Starts to write once the replay has reached the index. Returns false if that ended the run. */
@@ -370,7 +380,7 @@ public final class HistoryIndexer implements Agent {
                         || (awaited > submittedPosition && awaited <= position));
     }
 
-    private void submitBatch(Run current) {
+    private void submitBatch(Run current, IndexedState state) {
         HistoryWriter writer = current.writer;
         if (writer == null) {
             return;
@@ -382,10 +392,6 @@ public final class HistoryIndexer implements Agent {
             full.marketUnits = current.accounts.readMarketUnits();
             current.areMarketUnitsDue = false;
         }
-        var state = new IndexedState(
-                current.replay.getState().getPosition(),
-                current.replay.getState().getTimeMs(),
-                current.accounts.listAccountsWithVoidedOrders());
         submittedPosition = state.position();
         lastSubmitNs = clock.nanoTime();
         previousWrite = write;
