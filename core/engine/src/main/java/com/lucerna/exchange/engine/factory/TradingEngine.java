@@ -182,7 +182,7 @@ final class TradingEngine implements Engine {
 
     @Override
     public int findAccountWithVoidedOrders(int minAccountId) {
-        return state.openOrders.findAccountWithCancelledOrders(minAccountId);
+        return state.openOrders.voided.findAccountWithCancelledOrders(minAccountId);
     }
 
     @Override

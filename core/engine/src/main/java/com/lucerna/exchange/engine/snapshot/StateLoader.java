@@ -168,7 +168,7 @@ public final class StateLoader implements AutoCloseable {
         state.unconfirmedStep.indexPosition(position);
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
             if (PositionRecord.getVoidReason(position, side) != 0) {
-                state.openOrders.indexVoidedSide(position, side);
+                state.openOrders.voided.indexVoidedSide(position, side);
             }
         }
         if (market != null && PositionRecord.LOTS.get(position) != 0) {

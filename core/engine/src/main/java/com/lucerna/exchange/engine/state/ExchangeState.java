@@ -123,7 +123,7 @@ public final class ExchangeState implements Cloneable {
                 && Math.max(accounts.getMaxAccountId(), sessions.getMaxKeyId()) <= limits.maxId()
                 && sessions.getKeyCount() <= limits.maxKeyCount()
                 && sessions.getSessionCount() <= limits.maxSessionCount();
-        return isWithinLimits && !usesQuotesOrCancelScopes() && !openOrders.hasUntriggeredRemainder()
+        return isWithinLimits && !usesQuotesOrCancelScopes() && !openOrders.untriggered.hasUntriggeredRemainder()
                 ? RulesVersion.OLDEST
                 : RulesVersion.V5;
     }
@@ -133,7 +133,7 @@ public final class ExchangeState implements Cloneable {
                 || !ownedOrders.isEmpty()
                 || sessions.hasDisconnectScopes()
                 || timers.hasSparingSwitches()
-                || openOrders.hasSparedStops();
+                || openOrders.voided.hasSparedStops();
     }
 
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
@@ -189,8 +189,8 @@ public final class ExchangeState implements Cloneable {
 
     private void clearDeferrals() {
         knownOrders.clearDeferralDeadlines();
-        for (long order; (order = openOrders.findDeferredOrder(Long.MAX_VALUE)) != Table.NO_RECORD; ) {
-            openOrders.setRetryRound(order, markets.getMarket(OrderRecord.MARKET_ID.get(order)), 0);
+        for (long order; (order = openOrders.untriggered.findDeferredOrder(Long.MAX_VALUE)) != Table.NO_RECORD; ) {
+            openOrders.untriggered.setRetryRound(order, markets.getMarket(OrderRecord.MARKET_ID.get(order)), 0);
         }
     }
 

@@ -184,8 +184,8 @@ public final class LegacyClockStep {
         for (Market market :
                 Objects.requireNonNull(state.markets.selectMarkets(PositionRecord.MARKET_ID.get(position)))) {
             long covered = state.accounts.getPosition(PositionRecord.ACCOUNT_ID.get(position), market.id);
-            state.openOrders.voidOrdersUpTo(covered, Sides.BUY, reason, lastOrderId, /* sparesStops= */ false);
-            state.openOrders.voidOrdersUpTo(covered, Sides.SELL, reason, lastOrderId, /* sparesStops= */ false);
+            state.openOrders.voided.voidOrdersUpTo(covered, Sides.BUY, reason, lastOrderId, /* sparesStops= */ false);
+            state.openOrders.voided.voidOrdersUpTo(covered, Sides.SELL, reason, lastOrderId, /* sparesStops= */ false);
         }
     }
 

@@ -141,8 +141,10 @@ final class Connections {
         boolean sparesStops = SessionRecord.SPARES_STOPS.get(session) != 0;
         for (Market market : state.markets.getListedMarkets()) {
             long position = state.marginSettings.getTradingPosition(SessionRecord.ACCOUNT_ID.get(session), market.id);
-            state.openOrders.voidOrdersUpTo(position, Sides.BUY, OrderReason.DISCONNECT, lastOrderId, sparesStops);
-            state.openOrders.voidOrdersUpTo(position, Sides.SELL, OrderReason.DISCONNECT, lastOrderId, sparesStops);
+            state.openOrders.voided.voidOrdersUpTo(
+                    position, Sides.BUY, OrderReason.DISCONNECT, lastOrderId, sparesStops);
+            state.openOrders.voided.voidOrdersUpTo(
+                    position, Sides.SELL, OrderReason.DISCONNECT, lastOrderId, sparesStops);
         }
     }
 

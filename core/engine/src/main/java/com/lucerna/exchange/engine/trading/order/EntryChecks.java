@@ -144,7 +144,7 @@ public final class EntryChecks {
             return ResultCode.REDUCE_ONLY_WOULD_INCREASE;
         }
         if (isTied
-                && state.openOrders.tiedOrders.countOrders(position, request.getSide())
+                && state.openOrders.untriggered.tiedOrders.countOrders(position, request.getSide())
                         >= EngineLimits.MAX_TIED_ORDERS) {
             return ResultCode.LIMIT_EXCEEDED;
         }

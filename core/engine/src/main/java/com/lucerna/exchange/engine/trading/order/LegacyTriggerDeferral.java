@@ -48,7 +48,7 @@ final class LegacyTriggerDeferral {
 
     /** Returns whether a retried order stays deferred, because only a later retry can clear its deadline. */
     boolean renewDeferral(long order, Market market) {
-        if (!state.openOrders.isTriggerReached(order, market)) {
+        if (!state.openOrders.untriggered.isTriggerReached(order, market)) {
             state.knownOrders.setDeferralDeadline(state.knownOrders.getExtension(order), 0);
             return false;
         }

@@ -75,7 +75,7 @@ public final class OrderRemover {
                 // Each pass removes one order.
             }
         }
-        if (!openOrders.tiedOrders.isEmpty() && PositionRecord.UNTRIGGERED_COUNT.get(position) != 0) {
+        if (!openOrders.untriggered.tiedOrders.isEmpty() && PositionRecord.UNTRIGGERED_COUNT.get(position) != 0) {
             removeTiedOrders(position, market, Sides.BUY);
             removeTiedOrders(position, market, Sides.SELL);
         }
@@ -86,7 +86,8 @@ public final class OrderRemover {
             return;
         }
         long orderId = 0;
-        for (long order; (order = openOrders.tiedOrders.findOrderAfter(position, side, orderId)) != NO_RECORD; ) {
+        for (long order;
+                (order = openOrders.untriggered.tiedOrders.findOrderAfter(position, side, orderId)) != NO_RECORD; ) {
             orderId = OrderRecord.ORDER_ID.get(order);
             if (!openOrders.isVoided(order)) {
                 removeOrder(order, market, OrderReason.POSITION_CLOSED);
@@ -123,8 +124,10 @@ public final class OrderRemover {
     }
 
     private int voidPositionOrders(long position, SideFilter sides, OrderReason reason, boolean sparesStops) {
-        return (sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, sparesStops))
-                + (sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, sparesStops));
+        return (sides == SideFilter.SELL ? 0 : openOrders.voided.voidOrders(position, Sides.BUY, reason, sparesStops))
+                + (sides == SideFilter.BUY
+                        ? 0
+                        : openOrders.voided.voidOrders(position, Sides.SELL, reason, sparesStops));
     }
 
     /** Voids the orders that the account's own cash backs. */
@@ -140,7 +143,8 @@ public final class OrderRemover {
     }
 
     public boolean hasDueRemovals() {
-        return openOrders.hasCancelledOrders() || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
+        return openOrders.voided.hasCancelledOrders()
+                || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
     }
 
     /** Removes one slice of expired, voided and invalidated orders. From rules version 4 the markets take turns, because reads of a book wait for it. */
@@ -158,7 +162,7 @@ public final class OrderRemover {
             prefetcher.prefetchNext();
             removeVoidedOrExpired(order, state.markets.getMarket(marketId));
         }
-        GlobalRecord.REMOVAL_CURSOR.set(global, isByMarket && openOrders.hasCancelledOrders() ? cursor : 0);
+        GlobalRecord.REMOVAL_CURSOR.set(global, isByMarket && openOrders.voided.hasCancelledOrders() ? cursor : 0);
     }
 
     /** Returns whether it removed an order, so that an excess may remain. */

@@ -35,8 +35,8 @@ final class RemovalPrefetcher {
     }
 
     private int prefetchGroup() {
-        int sideCount =
-                state.openOrders.listVoidedSides(sideBlocks, state.getRules().removesVoidedOrdersByMarket());
+        int sideCount = state.openOrders.voided.listVoidedSides(
+                sideBlocks, state.getRules().removesVoidedOrdersByMarket());
         for (int i = 0; i < sideCount; i++) {
             cursors[i] = PositionRecord.ORDERS.findFirst(orders.getAddress(), sideBlocks[i]);
             Prefetcher.touchRecord(cursors[i]);

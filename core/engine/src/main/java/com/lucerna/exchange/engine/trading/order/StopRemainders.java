@@ -36,7 +36,7 @@ final class StopRemainders {
 
     /** Makes a fired order that is not in the book untriggered again. */
     static void keepRemainder(ExchangeState state, long order, Market market) {
-        state.openOrders.restoreTrigger(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
+        state.openOrders.untriggered.restoreTrigger(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
         if (OrderRecord.hasAttribute(order, OrderRecord.MARKET_ORDER)) {
             OrderRecord.PRICE_TICKS.set(order, 0);
         }

@@ -127,7 +127,7 @@ public final class Triggers {
             for (long order;
                     moveCount < TRAILING_MOVES_PER_SLICE && (order = findTrailingMove(market)) != NO_RECORD;
                     moveCount++) {
-                state.openOrders.followPrice(order, market);
+                state.openOrders.untriggered.followPrice(order, market);
             }
         }
     }
@@ -148,27 +148,27 @@ public final class Triggers {
     }
 
     private long findNextRetry() {
-        return state.openOrders.findDeferredOrder(GlobalRecord.RETRY_ROUND.get(state.global));
+        return state.openOrders.untriggered.findDeferredOrder(GlobalRecord.RETRY_ROUND.get(state.global));
     }
 
     /** Ends an order's deferral, fires it if it is due, and returns the number of steps. */
     private int retryOrder(long order) {
         Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
-        state.openOrders.setRetryRound(order, market, 0);
+        state.openOrders.untriggered.setRetryRound(order, market, 0);
         if (!state.getRules().keepsStopRemainders() && legacyDeferral.renewDeferral(order, market)) {
             deferOrder(order, market);
             return 0;
         }
         // A trailing stop may have missed a better price.
         mayHaveDueOrders |= OrderExtensionRecord.CALLBACK_PPM.get(state.knownOrders.getExtension(order)) != 0;
-        boolean isDue = state.openOrders.isTriggerReached(order, market)
+        boolean isDue = state.openOrders.untriggered.isTriggerReached(order, market)
                 && market.isLive(state.getSteadyMs())
                 && !skipWithheldOrder(order);
         return isDue ? fireOrder(order, market) : 0;
     }
 
     private void deferOrder(long order, Market market) {
-        state.openOrders.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
+        state.openOrders.untriggered.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
     }
 
     /** Returns whether an unconfirmed step withholds the order, and if so records the time of the skip. */
@@ -279,7 +279,7 @@ public final class Triggers {
     private int executeOrder(long order, Market market) {
         int quantityLots = OrderRecord.QUANTITY_LOTS.get(order);
         int filledLots = OrderRecord.FILLED_LOTS.get(order);
-        state.openOrders.releaseTrigger(order, market);
+        state.openOrders.untriggered.releaseTrigger(order, market);
         OrderRecord.PRICE_TICKS.set(order, request.priceTicks);
         OrderRecord.QUANTITY_LOTS.set(order, filledLots + request.lots);
         int stepCount = matcher.executeOrder(order, market, OrderReason.TRIGGERED, 0);

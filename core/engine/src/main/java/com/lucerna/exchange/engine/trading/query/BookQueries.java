@@ -42,7 +42,7 @@ final class BookQueries {
     }
 
     boolean mayHaveVoidedOrders(int marketId) {
-        return state.openOrders.hasCancelledOrders(marketId);
+        return state.openOrders.voided.hasCancelledOrders(marketId);
     }
 
     MessageEncoderFlyweight listLevels(DepthQueryDecoder query) {

@@ -157,9 +157,9 @@ final class OrderQueries {
 
     private void collectRows(long position, int side, long cursorOrderId, int rowLimit) {
         long afterOrderId = Math.max(cursorOrderId, PositionRecord.getVoidOrderId(position, side));
-        for (long stop = state.openOrders.findSparedStopAfter(position, side, cursorOrderId);
+        for (long stop = state.openOrders.voided.findSparedStopAfter(position, side, cursorOrderId);
                 stop != NO_RECORD && rowCount < rowLimit;
-                stop = state.openOrders.findSparedStopAfter(position, side, OrderRecord.ORDER_ID.get(stop))) {
+                stop = state.openOrders.voided.findSparedStopAfter(position, side, OrderRecord.ORDER_ID.get(stop))) {
             if (!state.ownedOrders.isInvalidated(stop)) {
                 rowOrders[rowCount++] = stop;
             }

@@ -1,0 +1,132 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.Counter;
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+
+/** Indexes each untriggered order: in its market's triggers while it awaits a price, or else among the deferred orders. */
+public final class UntriggeredOrders {
+    public final TiedOrders tiedOrders;
+    private final OpenOrders openOrders;
+    private final KnownOrders knownOrders;
+    private final Table orders;
+    private final Markets markets;
+
+    /** The key is (retry round, order id). Workers change it under its monitor, and never read it. */
+    private final SortedIndex deferredTriggers;
+
+    /** The untriggered orders that have fills. No order is filled while it is untriggered. */
+    private final Counter untriggeredRemainderCount;
+
+    UntriggeredOrders(Store store, OpenOrders openOrders, KnownOrders knownOrders, Markets markets, Table treeNodes) {
+        this.openOrders = openOrders;
+        this.knownOrders = knownOrders;
+        this.markets = markets;
+        orders = knownOrders.table;
+        untriggeredRemainderCount = new Counter(store);
+        deferredTriggers = new SortedIndex(treeNodes);
+        tiedOrders = new TiedOrders(orders, treeNodes);
+    }
+
+    /** Turns an untriggered order into a writable open one that does not rest yet. */
+    public void releaseTrigger(long order, Market market) {
+        orders.prepareWrite(order);
+        PositionRecord.UNTRIGGERED_COUNT.add(openOrders.getPosition(order), -1);
+        unindexTrigger(order, market);
+        OrderRecord.setStatus(order, OrderRecord.STATUS_OPEN);
+    }
+
+    /** Undoes {@link #releaseTrigger} for an order that is not in the book, and defers it until {@code retryRound}. */
+    public void restoreTrigger(long order, Market market, long retryRound) {
+        orders.prepareWrite(order);
+        PositionRecord.UNTRIGGERED_COUNT.add(openOrders.getPosition(order), 1);
+        OrderRecord.setStatus(order, OrderRecord.STATUS_UNTRIGGERED);
+        storeRetryRound(order, retryRound);
+        indexTrigger(order, market);
+    }
+
+    /** Defers an untriggered order until {@code retryRound}, or with 0 makes it await its trigger price again. */
+    public void setRetryRound(long order, Market market, long retryRound) {
+        orders.prepareWrite(order);
+        unindexTrigger(order, market);
+        storeRetryRound(order, retryRound);
+        indexTrigger(order, market);
+    }
+
+    /** Returns the first deferred order whose retry round is at most {@code maxRound}, or no record. */
+    public long findDeferredOrder(long maxRound) {
+        return deferredTriggers.isEmpty() || deferredTriggers.getFirstMajor() > maxRound
+                ? NO_RECORD
+                : orders.getRecord(deferredTriggers.getFirstValue());
+    }
+
+    public boolean isTriggerReached(long order, Market market) {
+        return market.triggers.isFiringPriceReached(knownOrders.getExtension(order));
+    }
+
+    /** Makes the present price the extreme of a trailing stop that is not deferred. */
+    public void followPrice(long order, Market market) {
+        long extension = knownOrders.getExtension(order);
+        market.triggers.removeOrder(extension);
+        knownOrders.extensions.prepareWrite(extension);
+        OrderExtensionRecord.EXTREME_TICKS.set(
+                extension, market.triggers.getPriceTicks(MarketTriggers.getSlot(extension)));
+        market.triggers.addOrder(extension, orders.getIndex(order));
+    }
+
+    private boolean isTied(long order) {
+        return OrderExtensionRecord.hasStopFlag(
+                knownOrders.getExtension(order), OrderExtensionRecord.ENDS_WITH_POSITION);
+    }
+
+    boolean hasUntriggeredRemainder() {
+        return untriggeredRemainderCount.getValue() != 0;
+    }
+
+    void indexTrigger(long order, Market market) {
+        if (isTied(order)) {
+            tiedOrders.addOrder(order, openOrders.getPosition(order));
+        }
+        markets.untriggeredOrderCount.addAmount(1);
+        untriggeredRemainderCount.addAmount(Long.signum(OrderRecord.FILLED_LOTS.get(order)));
+        long orderId = OrderRecord.ORDER_ID.get(order);
+        if (getRetryRound(order) == 0) {
+            market.triggers.addOrder(knownOrders.getExtension(order), orders.getIndex(order));
+            market.checkTriggers();
+        } else {
+            synchronized (deferredTriggers) {
+                deferredTriggers.addEntry(getRetryRound(order), orderId, orders.getIndex(order));
+            }
+            market.deferredOrderCount++;
+        }
+    }
+
+    private void unindexTrigger(long order, Market market) {
+        if (isTied(order)) {
+            tiedOrders.removeOrder(order, openOrders.getPosition(order));
+        }
+        markets.untriggeredOrderCount.addAmount(-1);
+        untriggeredRemainderCount.addAmount(-Long.signum(OrderRecord.FILLED_LOTS.get(order)));
+        long orderId = OrderRecord.ORDER_ID.get(order);
+        if (getRetryRound(order) == 0) {
+            market.triggers.removeOrder(knownOrders.getExtension(order));
+        } else {
+            synchronized (deferredTriggers) {
+                deferredTriggers.removeEntry(getRetryRound(order), orderId);
+            }
+            market.deferredOrderCount--;
+        }
+    }
+
+    private long getRetryRound(long order) {
+        return OrderExtensionRecord.RETRY_ROUND.get(knownOrders.getExtension(order));
+    }
+
+    private void storeRetryRound(long order, long retryRound) {
+        knownOrders.extensions.prepareWrite(knownOrders.getExtension(order));
+        OrderExtensionRecord.RETRY_ROUND.set(knownOrders.getExtension(order), retryRound);
+    }
+}
