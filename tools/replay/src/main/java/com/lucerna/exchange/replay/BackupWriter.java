@@ -2,20 +2,14 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
-import com.lucerna.exchange.volume.DirectVolume;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the history of an operator that may be running. The backup gets its name only when it is complete. */
 final class BackupWriter {
-    private static final int MAX_ATTEMPT_COUNT = 5;
-
     private final Deployment deployment;
     private final DataLocation source;
     private final @Nullable Long startEpoch;
@@ -34,37 +28,20 @@ final class BackupWriter {
         }
         Path target = directory.toAbsolutePath().normalize();
         try (var scratch = new ScratchDirectory(target.resolveSibling("." + target.getFileName() + ".partial"))) {
-            String summary = copyWithRetries(scratch);
+            String summary = PrunableFiles.readWithRetries(source, files -> {
+                scratch.clearDirectory();
+                return copyHistory(scratch.getPath(), files);
+            });
             Directories.renamePath(scratch.getPath(), target);
             Directories.syncDirectory(Objects.requireNonNull(target.getParent()));
             out.println(summary);
         }
     }
 
-    private String copyWithRetries(ScratchDirectory scratch) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            List<Path> files = listPrunableFiles();
-            try {
-                return copyHistory(scratch.getPath(), files);
-            } catch (RuntimeException e) {
-                if (files.stream().allMatch(Files::exists)) {
-                    throw e;
-                }
-                if (attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw new UserInputException(
-                            source.name() + " pruned its files during each of attemptCount=" + attemptCount
-                                    + " copies; back up a stopped follower, or to a faster volume",
-                            e);
-                }
-                scratch.clearDirectory();
-            }
-        }
-    }
-
-    private String copyHistory(Path directory, List<Path> files) {
+    private String copyHistory(Path directory, PrunableFiles files) {
         try (var history = new RecordedHistory(deployment, source, startEpoch)) {
             // A segment that is reused during the scan looks like damage, which would end the copy early.
-            if (history.findDamage().isPresent() && !files.stream().allMatch(Files::exists)) {
+            if (history.findDamage().isPresent() && files.hasPrunedFile()) {
                 throw new IllegalStateException(history.findDamage().orElseThrow());
             }
             HistoryCopier.copyHistory(
@@ -80,16 +57,5 @@ final class BackupWriter {
                     + history.findStartSnapshot().map(StoredSnapshot::getEpoch).orElse(0L) + " last_index="
                     + history.getLog().getLastIndex();
         }
-    }
-
-    /** An operator renames or deletes each of these files before it reuses the file's blocks. */
-    private List<Path> listPrunableFiles() {
-        return Stream.of(source.logDirectory(), source.snapshotDirectory())
-                .flatMap(directory -> new DirectVolume(directory)
-                        .listNames().stream()
-                                .filter(name -> name.startsWith("segment-") || name.startsWith("epoch-"))
-                                .filter(name -> !name.endsWith(SnapshotFiles.LEAVES))
-                                .map(directory::resolve))
-                .toList();
     }
 }

@@ -32,8 +32,12 @@ public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
      * fails. An engine that loops keeps a daemon thread and its memory until the process ends.
      */
     public static Optional<FatalEntry> findFatalEntry(Deployment deployment, String operatorName) {
-        try (var history = new RecordedHistory(
-                deployment, DataLocation.resolveSource(deployment, operatorName), ReplaySource.Provider.NEWEST_EPOCH)) {
+        DataLocation source = DataLocation.resolveSource(deployment, operatorName);
+        return PrunableFiles.readWithRetries(source, _ -> replayLog(deployment, source));
+    }
+
+    private static Optional<FatalEntry> replayLog(Deployment deployment, DataLocation source) {
+        try (var history = new RecordedHistory(deployment, source, ReplaySource.Provider.NEWEST_EPOCH)) {
             var executing = new AtomicReference<@Nullable FatalEntry>();
             var replay = new FutureTask<>(() -> executeEntries(history, executing), true);
             Thread.ofPlatform().name("engine").daemon().start(replay);
