@@ -35,6 +35,7 @@ final class SyncMonitor {
     private long ownWaitNs;
 
     private boolean isLogStalled;
+    private long reportAllowanceNs;
     private long stallNs;
     private int quickSyncCount;
     private long syncAgeNs;
@@ -53,8 +54,10 @@ final class SyncMonitor {
         return stallNs;
     }
 
-    void setLogStalled(boolean isNowStalled) {
+    /** {@code allowanceNs} is the time by which the leader's recent delays can make its report of a stall late. */
+    void recordLeaderStatus(boolean isNowStalled, long allowanceNs) {
         isLogStalled = isNowStalled;
+        reportAllowanceNs = allowanceNs;
     }
 
     boolean isDiskFailed() {
@@ -98,7 +101,7 @@ final class SyncMonitor {
         }
         if (!isDiskFailed()) {
             // The leader's report can be late, so the wait before it may belong to the common stall too.
-            stallNs = isLogStalled ? 0 : ownWaitNs;
+            stallNs = isLogStalled ? 0 : Math.max(0, ownWaitNs - reportAllowanceNs);
             if (isDiskFailed()) {
                 LOGGER.warn(
                         "shard={} stops serving, because the data directory's disk has not synced the watermark",
