@@ -198,3 +198,25 @@ With eight exchanges on the same machine it **failed** in 6 of 16 groups. In fiv
 reported late. In one, the divergent build reported no divergence in time. No promise was broken, and the longest bounded gap was 668 ms.
 Going from eight exchanges to four had halved the load of a failing fault test, so the manual gives eight again. What is left to fix is
 the CPU time that a new cluster needs while it starts.
+
+## The matrix on 726ffe22
+
+The steps are `ANNOUNCE`, the epoch boundary, `SEAL` on blue, `SEAL` on green, green's report, `COMMIT` on blue and
+`COMMIT` on green. The audit blocks the log write that would end a step until the fault has begun. Syncs take 25 ms around `SEAL`.
+
+These are the longest acknowledgment gaps of one run of the matrix on 32 idle cores, with `TMPDIR=/dev/shm` and 1,000 requests
+a second for each exchange. They include those slow syncs. Nothing was lost, and no withdrawal was paid twice. The old
+cluster, restarted with its disks and keys, served no login, order or read, and the registry refused its checkpoints.
+
+| Fault | Handoffs | Outcome | Gap |
+| --- | --- | --- | --- |
+| None: three upgrades in a row, from 3 operators to 5 and back, and each second attempt | 19 | Completed | 30-99 ms |
+| Green absent, slow, divergent or cut off from the gateways | 4 | Aborted | 30-112 ms |
+| Green killed, or the clusters partitioned, before green's report | 3 | Aborted | 27-345 ms |
+| The registry down across the boundary | 1 | Completed | 61 ms |
+| A cancellation at four steps | 4 | Aborted until the report | 62-139 ms |
+| Blue's leader killed, at each step | 7 | 2 aborted | 113-317 ms |
+| Blue's leader paused, at each step | 7 | 2 aborted | 93-293 ms |
+| Green's leader killed, at each step | 7 | Completed | 73-349 ms |
+| Green's leader paused, at each step | 7 | Completed | 34-267 ms |
+| Green killed, or the clusters partitioned, after green's report | 3 | Completed after the repair; explicit answers until then | The outage |

@@ -165,3 +165,26 @@ Each run with an archive had two to four seconds with a p99 of 11 to 50 ms, whic
 tried: paced deletion of the index's files, `SCHED_IDLE` in the product, and an archive on another host at this load. Why a
 page takes 100 ms at the peak, against 10 ms at a fifth of it, was not traced. Each read waits for the pending batch, and
 the archive had less than one idle CPU.
+
+## Size and speed at the reference load
+
+These figures are from the reference workload, at 200,000 messages a second with 16 million resting orders. All servers and
+clients share [one machine](../docs/performance.md) and its disk. There were three runs:
+
+```sh
+lucerna bench bench/workloads/reference.toml --set phase.peak.duration_s=30 --archive
+```
+
+| Figure | Value |
+| --- | --- |
+| Acknowledgment p99 | Before that pacing, 3.7 to 4.5 ms during the download of a snapshot, against 1.0 to 1.3 ms without an archive on a quiet host. |
+| Longest lag | 0.44 s for the log; 0.57, 0.93 and 1.05 s for the index |
+| CPU, in one run | 2.2 cores, of which compactions take one |
+| A page of 500 rows through the SDK, in one run | 83 to 115 ms at the median, by kind; 0.66 s at most. It includes the wait until the index has the latest entry |
+| Rebuild of the index, with nothing else running | 5.0 times the live rate |
+| Log | 11 bytes a message: 185 GB for a day at that peak |
+| Index, after 150 s of peak | 54 bytes a message: 930 GB for such a day |
+| Snapshot | 200 MB |
+
+Inside the archive, a page of 500 synthetic fills has a p99 of 2.6 ms with 10 million stored, and 2.4 ms with 100 million
+(`StoreBenchmark`, with no writes and the files in the page cache).

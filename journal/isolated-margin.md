@@ -1,7 +1,7 @@
 # Chosen leverage and isolated margin
 
 freqtrade's generated configuration sets isolated margin and leverage 1 before each entry, and Hummingbot's sets leverage 20. Both calls were refused, so neither bot could trade.
-[The manual](../docs/margin.md) describes the result.
+[The manual](../docs/positions.md) describes the result.
 
 ## Decisions
 

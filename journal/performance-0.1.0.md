@@ -48,7 +48,7 @@ connection, with no matching, gateway or TLS.
 | p99.9 / maximum | 5 / 20 (1.5 / 5) ms | 1.9 to 3.6 / 7.5 to 14.7 ms | Aeron: 3.9 to 8.9 / 8 to 13 ms |
 | Highest rate with p99 within 10 ms | 1 (3) million/s | **Missed:** between 400,000 and 600,000/s | Aeron: p99 2.9 to 3.1 ms at 1.5 million/s |
 | Matching stall for a checkpoint | 1 (0.1) ms | 0.09 to 0.14 ms | |
-| Checkpoint registered after the epoch's end | 30 s | 21 s, by its [pace](../docs/checkpoints.md) | |
+| Checkpoint registered after the epoch's end | 30 s | 21 s, by its [pace](../docs/operator.md#checkpoints) | |
 | Acknowledgment gap, leader killed / paused | 300 (150) ms | 129 / 135 ms (B, small, one each) | Aeron, tuned, killed: 345, 345, 2,844 ms |
 | A follower with an empty disk is back | 30 s | Voting and under 1 s behind after 14 s, with a gap of 21 ms (B, one run) | |
 | Acknowledgment gap in an upgrade | 50 (10) ms | 40 ms (B, one run) | |

@@ -1,6 +1,6 @@
 # Stops tied to a position
 
-A reduce-only stop outlasted its position and could hit the next one, and freqtrade's stop-loss follows the last price by default. [The manual](../docs/stops.md) describes the result.
+A reduce-only stop outlasted its position and could hit the next one, and freqtrade's stop-loss follows the last price by default. [The manual](../docs/positions.md#stops) describes the result.
 
 ## Decisions
 

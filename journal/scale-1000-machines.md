@@ -21,7 +21,7 @@ factor of 2. Each figure comes from one run.
 | Load workers | 971 | 1; the 42 busiest had 2 or 4 |
 
 The load is the population, book and flow of `bench/workloads/upgrade.toml`, open loop, with fsync, TLS, feeds and reads.
-There was no archive. By default a [busy epoch](../docs/checkpoints.md#busy-epochs) is divided, so to keep ten minutes the run set
+There was no archive. By default a [busy epoch](../docs/operator.md#busy-epochs) is divided, so to keep ten minutes the run set
 `catch_up_replay_bytes` to 1.6 GB, the log's `max_bytes` to 8.3 GB and `preallocated_bytes` to 5.8 GB. Later epochs lasted 47 s.
 
 The echo sends 200 messages a second through each gateway's machine and one operator's to its peers, in the same seconds as

@@ -457,7 +457,7 @@ within about 1 s of its power loss, and its times count from that launch.
 | 273 s | Power loss of all operators | Gap 12.5 s, with refusals. 97,000 messages found the SDK's queue full | |
 | 320-360 s | 3% packet loss at every operator | p99 155 ms; no refusal or leader change | |
 | 360-377 s | The same, and from 372 s a follower's silent power loss | Two leader changes; gap 189 ms; 484 messages refused | |
-| 407 s | Power loss of a gateway, for 12 s | p99 219 ms and **1.6% refused** over 30 s; 124 marked feed gaps. See [Limits](#limits) | |
+| 407 s | Power loss of a gateway, for 12 s | p99 219 ms and **1.6% refused** over 30 s; 124 marked feed gaps. | |
 | 435 s | Green is launched | Replayed 1,410,000/s, 7 times live; caught up after 35 s | 3 times |
 | 540 s | Handoff, with default settings | Gap 19 ms; no refusal | 150 ms |
 | 592-665 s | The 5 gateways restart in turn | p99 344 ms; 95 messages refused | |

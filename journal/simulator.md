@@ -90,3 +90,8 @@ anything, and neither is fixed. The limit and the schedule are unchanged.
 ## 10,000 seeds on ec4533da
 
 Seeds 3,100,001 to 3,110,000 passed at the first attempt.
+
+## Speed
+
+A seed simulates about 7 s. On a shared 32-core machine, `--seed 21500 --count 2000 --threads 3` took 350 s, which is about
+0.5 s a seed on one core.

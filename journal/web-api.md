@@ -205,3 +205,7 @@ It is far worse than 0.1.0's 5.4 ms, but mostly measures the generator; the gate
 gives up one shard and one load thread for each sender of web calls, as it does for a further operator. So the whole gain comes from the sizing of the run, and
 none from the servers. It has a price: the binary p99 without web load was 1.24 to 1.27 ms in quiet runs, where other quiet runs with
 eight shards had about 1.0.
+
+## CPU time of a call
+
+At 2,500 calls a second on a shared CPU, a call cost a web thread about 170 µs. On shared CPUs that are busy, the web p99 was tens of milliseconds.

@@ -201,7 +201,7 @@ class Deployment:
         return Server(name, command, environment, log_path, machine, ports, status_port)
 
     def create_divergent_command(self, server: Server) -> list[str]:
-        """Returns the command of an operator in the test build that gets every fee wrong (docs/upgrades.md)."""
+        """Returns the command of an operator in the test build that gets every fee wrong (docs/testing.md)."""
         root = self._release.launcher.parents[1]
         script = 'source "$0/bin/java-home.sh"; exec "$JAVA_HOME/bin/java" $LUCERNA_JAVA_OPTIONS -cp "$0/lib/*" "$@"'
         options = ["--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED", "-Dlucerna.test.divergentFillInterval=1"]

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /**
- * Builds a later release from the engine's sources, changed as docs/upgrades.md prescribes. Under its rules version each
+ * Builds a later release from the engine's sources, changed as docs/schema-changes.md prescribes. Under its rules version each
  * trade of a market raises the taker fee by one basis point. The count of those trades is a new field in the middle of
  * the market record, so the release has a new chunk format, and must still write the old one under the old rules.
  */

@@ -101,11 +101,16 @@ final class OutageRunbookTest extends RunbookFixture {
 
     @Test
     void commandLineExampleTrades() throws Exception {
-        String output = new DocumentedCommands(
-                        "clients.md", directory, exchange.getDeployment().directory())
-                .runBlock("Command line", 0);
+        Path deploymentDirectory = exchange.getDeployment().directory();
+        var operatorPage = new DocumentedCommands("start-operator.md", directory, deploymentDirectory);
+        var makerPage = new DocumentedCommands("start-market-maker.md", directory, deploymentDirectory);
+        operatorPage.runBlock("Run a local exchange", 0);
 
-        assertThat(output).contains("FILLED filled=0.500", "withdrew 100").containsPattern("ask +100.50 +1.500");
+        assertThat(operatorPage.runBlock("Run a local exchange", 1))
+                .contains("FILLED filled=0.500", "withdrew 100")
+                .containsPattern("ask +100.50 +1.500");
+        assertThat(makerPage.runBlock("Quote a market", 0)).contains("changed 3 quotes", "cancelled 3 orders");
+        operatorPage.runBlock("Run a local exchange", 2);
     }
 
     @Test

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens a log, a snapshot and a registry database that an earlier build wrote. A failure means that this build cannot
- * take over from that one. docs/replay.md says when and how to regenerate the archive.
+ * take over from that one. docs/schema-changes.md says when and how to regenerate the archive.
  */
 class RecordedDataTest {
     static final int RELEASED_RULES_VERSION = 2;
