@@ -25,7 +25,7 @@
 
 struct control {
     int64_t clock_offset_s, sync_delay_us, is_stalled, is_full;
-    /* The first 8 bytes of a log entry. Its write blocks, before or after it reaches the disk, until they change. */
+    /* The first 8 bytes of a log entry, less its term tag. Its write blocks, before or after it reaches the disk, until they change. */
     int64_t break_before, break_after;
     /* The only field that the server writes. */
     int64_t is_at_breakpoint;
@@ -40,6 +40,9 @@ struct undo_header {
 };
 
 enum { SECTOR_BYTES = 512, MAX_ENTRY_AGE_S = 3600 };
+
+/* Bytes 2 and 3 of a log entry, which differ for each leader. */
+static const int64_t TERM_TAG_MASK = 0xFFFF0000;
 
 static struct control no_faults;
 static volatile struct control *control = &no_faults;
@@ -138,6 +141,7 @@ static int contains_entry(const char *data, size_t length, int64_t prefix) {
     struct entry_header header;
     for (size_t start = 0; prefix && start + sizeof header <= length; start++) {
         memcpy(&header, data + start, sizeof header);
+        header.prefix &= ~TERM_TAG_MASK;
         if (header.prefix == prefix && llabs(header.time_ms / 1000 - time(NULL)) < MAX_ENTRY_AGE_S) return 1;
     }
     return 0;
