@@ -28,6 +28,7 @@ from audit.load.population import (
     WEB_ACCOUNTS,
     create_population,
 )
+from audit.load.protected_quoter import ProtectedQuoter
 from audit.load.quoter import Quoter
 from audit.load.trader import Trader
 from audit.load.wallets import WalletClient
@@ -90,14 +91,16 @@ async def _check_final_state(context: Context, first_order_id: int) -> None:
 async def _run_phases(context: Context, options: RunOptions) -> None:
     for server in context.deployment.servers:
         server.start_process()
+    rate = options.requests_per_second / len(TRADER_ACCOUNTS)
     async with asyncio.TaskGroup() as group:
         background = [group.create_task(_watch_processes(context))]
         await context.wait_until_healthy(context.deployment.servers)
         async with context.require_completion("P8", "the creation of accounts and markets"):
             await create_population(context)
             await create_sub_account(context)
+            protected_quoter = ProtectedQuoter(context, rate)
+            await protected_quoter.prepare_account()
             first_order_id = await trading.place_marker_order(context) + 1
-        rate = options.requests_per_second / len(TRADER_ACCOUNTS)
         traders = [Trader(context, account_id, rate) for account_id in TRADER_ACCOUNTS]
         traders += [Quoter(context, account_id, rate) for account_id in QUOTER_ACCOUNTS]
         owner = Owner(context, rate)
@@ -105,6 +108,8 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
         observed_markets = list(MARKET_IDS) * _OBSERVERS_PER_MARKET
         observers = [Observer(*pair) for pair in zip(traders[1:], observed_markets, strict=False)]
         background += [group.create_task(session.run_session()) for session in (*traders, *observers)]
+        traders.append(protected_quoter)
+        quoter_task = group.create_task(protected_quoter.run_session())
         price_task = group.create_task(report_and_read_prices(context))
         web_traders = [WebTrader(context, account_id) for account_id in WEB_ACCOUNTS]
         web_tasks = [group.create_task(web_trader.run_orders()) for web_trader in web_traders]
@@ -133,6 +138,8 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
         async with context.require_completion("P8", "the end of the final checks"):
             await asyncio.gather(wallet_task, *web_tasks)
             owner.check_history()
+            quoter_task.cancel()
+            await protected_quoter.check_history()
             await _check_final_state(context, first_order_id)
         for task in background:
             task.cancel()

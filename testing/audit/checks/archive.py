@@ -45,6 +45,10 @@ async def _read_rows(context: Context, connection: Connection, kind: _Kind) -> l
         cursor = major, minor
 
 
+async def read_events(context: Context, connection: Connection) -> list[bytes]:
+    return await _read_rows(context, connection, _Kind.EVENTS)
+
+
 async def _check_account(context: Context, account_id: int) -> None:
     history = context.history
     async with context.open_session(account_id, slot=2) as connection:

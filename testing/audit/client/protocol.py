@@ -15,6 +15,7 @@ class Template(IntEnum):
     AMEND_ORDER = 4
     WITHDRAW = 7
     MASS_QUOTE = 12
+    RESET_QUOTE_PROTECTION = 14
     MASS_CANCEL_SPARING_STOPS = 16
     RESULT = 40
     BOOK_EVENT = 50
@@ -44,6 +45,7 @@ class Code(IntEnum):
     NOT_EXECUTED = 4
     RESULT_DISCARDED = 5
     ORDER_NOT_OPEN = 20
+    QUOTES_FROZEN = 27
     INVALID_AMOUNT = 40
     INSUFFICIENT_FUNDS = 41
     BAD_SIGNATURE = 60
@@ -212,7 +214,7 @@ def encode_quote_protection(window_ms: int, max_notional: int) -> bytes:
     return encode_message(13, struct.pack("<B4q", 0, window_ms, 0, max_notional, 0), version=4)
 
 
-RESET_QUOTE_PROTECTION = encode_message(14, bytes(1), version=4)
+RESET_QUOTE_PROTECTION = encode_message(Template.RESET_QUOTE_PROTECTION, bytes(1), version=4)
 SET_SESSION_SCOPE = encode_message(15, bytes((1, 1)), version=4)
 MASS_CANCEL_SPARING_STOPS = encode_message(16, bytes(3), version=4)
 

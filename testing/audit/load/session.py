@@ -24,6 +24,8 @@ class Session:
         self.tick_interval_s = 0.5
         # The mean time after which the client drops its own connection; None keeps it.
         self.mean_lifetime_s: float | None = None
+        self.max_reconnect_delay_s = 0.3
+        self.cancel_on_disconnect = False
         self._slot = slot
         self._secret = context.deployment.derive_api_secret(account_id)
         # The next sequence of each stream; 0 after a gap whose end the next event names.
@@ -51,14 +53,14 @@ class Session:
                 ) as connection:
                     await self._serve_connection(connection)
             except OSError:
-                delay_s = self.generator.uniform(0, 0.3)
+                delay_s = self.generator.uniform(0, self.max_reconnect_delay_s)
             # The end of a connection answers its requests, so the reconnect delay must not count as their wait.
             self.handle_disconnect()
             await asyncio.sleep(delay_s)
             gateway_index += self.generator.randrange(len(self.context.deployment.gateways))
 
     async def _serve_connection(self, connection: Connection) -> None:
-        reply = await connection.log_in(self.account_id, self._secret, self._slot)
+        reply = await connection.log_in(self.account_id, self._secret, self._slot, self.cancel_on_disconnect)
         if reply.status != LoginStatus.ACCEPTED:
             self.history.check_equal("P2", f"login of key={self.account_id}", reply.status, LoginStatus.UNAVAILABLE)
             raise ConnectionError("the login was refused")
