@@ -356,3 +356,36 @@ test("describes an order whose fills began before the session alike at every gat
   }
   assert.equal(event.ap, "100");
 });
+
+test("lists an order's amends, also one that fills it, and splits the initial margin", async () => {
+  await Promise.all([maker, taker].map((client) => client.callRest("cancelAllOpenOrders", { symbol })));
+  const readMargins = async () =>
+    pickFields(
+      await taker.callRest("accountInformationV3"),
+      "totalInitialMargin totalPositionInitialMargin totalOpenOrderInitialMargin",
+    ).map(Number);
+  const [positionMargin] = await readMargins();
+  const { orderId } = await placeLimit(taker, "BUY", 100, 97, { newClientOrderId: "amended" });
+  const [totalMargin, ...parts] = await readMargins();
+  assert.ok(totalMargin > positionMargin);
+  assert.deepEqual(parts, [positionMargin, Number((totalMargin - positionMargin).toFixed(6))]);
+  const listAmendments = async (parameters) =>
+    (await takerElsewhere.callRest("getOrderModifyHistory", { symbol, ...parameters })).map(
+      ({ amendment: { count, price, origQty } }) =>
+        [count, price.before, price.after, origQty.before, origQty.after].map(Number).join(" "),
+    );
+  assert.deepEqual(await listAmendments({ orderId }), []);
+  await placeLimit(maker, "SELL", 1, 100);
+  for (const [quantity, price] of [
+    [2, 97],
+    [1, 98],
+    [1, 100],
+  ]) {
+    await taker.callRest("modifyOrder", { symbol, orderId, side: "BUY", quantity, price });
+  }
+  const expected = ["1 97 97 100 2", "2 97 98 2 1", "3 98 100 1 1"];
+  assert.deepEqual(await listAmendments({ origClientOrderId: "amended" }), expected);
+  assert.deepEqual(await listAmendments({ orderId, limit: 1 }), expected.slice(2));
+  assert.deepEqual(await listAmendments({ orderId, limit: 1, startTime: 1 }), expected.slice(0, 1));
+  await assert.rejects(maker.callRest("getOrderModifyHistory", { symbol, orderId }), /Order does not exist/);
+});

@@ -2,10 +2,12 @@
 // binance-differences.json lists the exceptions, in the notation of listDifferences. UPDATE_DIFFERENCES=1 rewrites it.
 import assert from "node:assert/strict";
 import { subscribe } from "node:diagnostics_channel";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import ccxt from "ccxt";
+import WebSocket from "ws";
 import { collectEvents, createClient } from "./binance-client.js";
 import { listDifferences, listPayloadTypes } from "./binance-definitions.js";
 import { Deployment, ROOT, waitUntil } from "./deployment.js";
@@ -35,13 +37,13 @@ const compareCall = async (method, parameters, client = maker) =>
   compareValue("RestAPI", method, await client.callRest(method, parameters));
 
 async function createTrader(amount) {
-  const account = await deployment.createAccount("read,trade");
+  const account = await deployment.createAccount("read,trade,withdraw");
   await deployment.run("wallet", "--account", account.account, "--fund", amount);
   await deployment.run("deposit", "--account", account.account, "--amount", amount);
   const client = createClient(account, deployment.listWebPorts()[0]);
   const readBalance = async () => Number((await client.callRest("futuresAccountBalanceV3"))[0].balance);
   await waitUntil("the deposit is credited", () => readBalance().catch(() => 0));
-  return client;
+  return { ...client, keyId: account.key };
 }
 
 before(async () => {
@@ -99,6 +101,7 @@ test("compares the replies to REST calls", async () => {
     batchOrders: [{ symbol, orderId, side: "BUY", quantity: 3, price: 97 }],
   });
   await compareCall("cancelOrder", { symbol, orderId });
+  await compareCall("getOrderModifyHistory", { symbol, orderId });
   assert.deepEqual(await maker.callRest("testOrder", bid), {});
   const [item] = await compareCall("placeMultipleOrders", { batchOrders: [bid] });
   await compareCall("cancelMultipleOrders", { symbol, orderIdList: [item.orderId] });
@@ -160,6 +163,44 @@ test("compares the events of every stream", async () => {
   for (const event of userData.filter(({ a }) => a?.m !== "FUNDING_FEE")) {
     compareValue("WebsocketStreamsConnection", "userData", event, event.e);
   }
+});
+
+test("sends a margin call from 80% of the equity, in cross and in isolated margin", async () => {
+  const crossTaker = await createTrader(15);
+  const eventLists = [];
+  for (const client of [crossTaker, taker]) {
+    const socket = new WebSocket(`wss://${client.host}/ws/${(await client.callRest("startUserDataStream")).listenKey}`);
+    const events = [];
+    socket.on("message", (text) => events.push(...[JSON.parse(text)].filter(({ e }) => e === "MARGIN_CALL")));
+    await once(socket, "open");
+    eventLists.push(events);
+  }
+  const [crossEvents, isolatedEvents] = eventLists;
+  await crossTaker.callRest("newOrder", { symbol, side: "BUY", type: "MARKET", quantity: 1 });
+  const moveNearLiquidation = async (client, events) => {
+    const [{ liquidationPrice }] = await client.callRest("positionInformationV3");
+    const price = (Number(liquidationPrice) + 0.3).toFixed(2);
+    await deployment.run("price", symbol, price, "--key", oracle.key);
+    const event = await waitUntil("a margin call arrives", () => events[0]);
+    const [position] = await client.callRest("positionInformationV3");
+    const { positionAmt: pa, unRealizedProfit: up, maintMargin: mm } = position;
+    // Funding changes the wallet by a few units each second.
+    const [{ iw }] = event.p;
+    assert.equal(Number(iw).toFixed(2), Number(position.isolatedWallet).toFixed(2));
+    const mt = position.isolated ? "ISOLATED" : "CROSSED";
+    assert.deepEqual(event.p, [{ s: symbol, ps: "BOTH", mp: price, pa, up, mm, iw, mt }]);
+    return compareValue("WebsocketStreamsConnection", "userData", event, event.e);
+  };
+  await moveNearLiquidation(taker, isolatedEvents);
+  assert.deepEqual(crossEvents, []);
+  await taker.callRest("modifyIsolatedPositionMargin", { symbol, amount: 3, type: 1 });
+  await deployment.run("price", symbol, 100, "--key", oracle.key);
+  await deployment.run("withdraw", 4.5, "--key", crossTaker.keyId);
+  const { cw } = await moveNearLiquidation(crossTaker, crossEvents);
+  assert.equal(Number(cw).toFixed(2), "10.45");
+  assert.deepEqual([crossEvents.length, isolatedEvents.length], [1, 1]);
+  await deployment.run("price", symbol, 100, "--key", oracle.key);
+  await crossTaker.callRest("newOrder", { symbol, side: "SELL", type: "MARKET", quantity: 1 });
 });
 
 test("compares the orders of a liquidation", async () => {

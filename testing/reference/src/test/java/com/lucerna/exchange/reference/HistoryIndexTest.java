@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -356,6 +357,18 @@ final class HistoryIndexTest {
         }
     }
 
+    private static void checkOrderUpdates(ArchivedHistory history, int accountId) {
+        selectEvents(history, accountId, AccountEvent.OrderUpdate.class).stream()
+                .collect(Collectors.groupingBy(AccountEvent.OrderUpdate::orderId))
+                .forEach((orderId, updates) -> {
+                    HistoryQuery<AccountEvent> query = HistoryQuery.EVENTS
+                            .withMarket(
+                                    orderId % 2 == 0 ? 0 : updates.getFirst().marketId())
+                            .withOrderId(orderId);
+                    assertThat(history.readRows(accountId, query)).isEqualTo(updates);
+                });
+    }
+
     private static void checkWholeHistory(ArchivedHistory history) {
         List<List<Long>> expectedParties = new ArrayList<>();
         for (int accountId : history.listAccountIds()) {
@@ -364,6 +377,7 @@ final class HistoryIndexTest {
             List<AccountEvent.Fill> fills = selectEvents(history, accountId, AccountEvent.Fill.class);
             checkFills(history, accountId, fills);
             checkOrders(history, accountId);
+            checkOrderUpdates(history, accountId);
             checkLedger(history, accountId);
             fills.forEach(
                     fill -> expectedParties.add(List.of(fill.tradeId(), (long) accountId, fill.orderId(), fill.fee())));

@@ -20,7 +20,7 @@ public sealed interface AccountEvent {
     /** Counts the account's events from 1, without gaps. */
     long sequence();
 
-    /** An order's state after it was placed, amended, traded or cancelled. */
+    /** An order's state after it was placed, amended, traded or cancelled. {@code timeMs} is 0 before rules version 3. */
     record OrderUpdate(
             long sequence,
             long orderId,
@@ -31,7 +31,8 @@ public sealed interface AccountEvent {
             OrderReason reason,
             long priceTicks,
             long quantityLots,
-            long filledLots)
+            long filledLots,
+            long timeMs)
             implements AccountEvent {}
 
     /** The account's side of a trade. The position and the cash are those after it. */
@@ -117,7 +118,8 @@ public sealed interface AccountEvent {
                         order.reason(),
                         order.priceTicks(),
                         order.quantityLots(),
-                        order.filledLots());
+                        order.filledLots(),
+                        order.timeMs());
             }
             case FillEventDecoder.TEMPLATE_ID -> Fill.decodeFill(buffer, offset);
             case MarginEventDecoder.TEMPLATE_ID -> MarginChange.decodeChange(buffer, offset);

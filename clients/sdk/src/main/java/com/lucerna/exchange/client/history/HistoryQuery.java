@@ -43,7 +43,7 @@ public final class HistoryQuery<T> {
     public static final HistoryQuery<AccountEvent.MarginChange> MARGIN_ADJUSTMENTS =
             createQuery(HistoryKind.MARGIN_ADJUSTMENTS, AccountEvent.MarginChange::decodeChange);
 
-    /** The account's stream. Only {@link #withFirstId} narrows it. */
+    /** The account's stream. Only {@link #withFirstId} and {@link #withOrderId} narrow it. */
     public static final HistoryQuery<AccountEvent> EVENTS = createQuery(HistoryKind.EVENTS, AccountEvent::decodeEvent);
 
     public static final HistoryQuery<PublicTrade> TRADES = createQuery(HistoryKind.TRADES, PublicTrade::decodeRow);
@@ -108,7 +108,7 @@ public final class HistoryQuery<T> {
         return copyWith(query -> query.fromId(id));
     }
 
-    /** Selects one order, or its fills. */
+    /** Selects one order, its fills, or its {@link AccountEvent.OrderUpdate}s. */
     public HistoryQuery<T> withOrderId(long orderId) {
         return copyWith(query -> query.orderId(orderId));
     }

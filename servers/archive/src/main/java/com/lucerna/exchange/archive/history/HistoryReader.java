@@ -17,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.LedgerRowDecoder;
 import com.lucerna.exchange.protocol.sbe.LedgerRowEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -42,6 +44,7 @@ public final class HistoryReader {
     private final HistoryFilter filter;
     private final PageBuilder page;
     private final long expiryTimeMs;
+    private final OrderEventDecoder orderEvent = new OrderEventDecoder();
 
     /** The start of the period that the query covers, which {@code fromId} can raise. */
     private long fromTimeMs;
@@ -86,7 +89,13 @@ public final class HistoryReader {
             case FILLS -> readFills();
             case LEDGER -> readLedger();
             case MARGIN_ADJUSTMENTS -> scanCashChanges(List.of(CashClass.MARGIN_ADJUSTMENT), page::addRow);
-            case EVENTS -> readEvents();
+            case EVENTS -> {
+                if (filter.orderId() == 0) {
+                    readEvents();
+                } else {
+                    readOrderEvents();
+                }
+            }
             case TRADES, AUDITED_TRADES -> readTrades();
             case FUNDING_RATES -> scanPublicRows(Table.FUNDING_RATES, page::addRow);
             default -> readCandles();
@@ -218,18 +227,67 @@ public final class HistoryReader {
     private void readEvents() {
         // The event fromId is no older than any run that starts at or before it.
         var key = new RowKey(Table.EVENTS, filter.accountId(), 0, filter.fromId(), 0);
-        view.findNearestRow(key, false)
+        findRun(filter.fromId())
                 .filter(run -> EventRuns.getFirstSequence(run) <= filter.fromId())
                 .or(() -> view.findNearestRow(key, true))
                 .ifPresent(run -> fromTimeMs = run.number());
         page.scanRange(Table.EVENTS, filter.accountId(), List.of(0), filter.fromId(), Long.MAX_VALUE, this::addEvents);
     }
 
+    /** Scans the account's events from the order's placement to its last event, so that an amend needs no row of its own. */
+    private void readOrderEvents() {
+        skipToId(0, filter.orderId());
+        List<Integer> marketIds = filter.marketId() == 0
+                ? view.listPartitions(Table.ORDERS, filter.accountId())
+                : List.of(filter.marketId());
+        marketIds.stream()
+                .flatMap(id ->
+                        view.findRow(new RowKey(Table.ORDERS, filter.accountId(), id, filter.orderId(), 0)).stream())
+                .findFirst()
+                .flatMap(order -> findRun(
+                        Messages.wrapDecoder(orderEvent, order.bytes(), 0).sequence()))
+                .map(run -> run.key().major())
+                .ifPresent(lastSequence -> page.scanRange(
+                        Table.EVENTS,
+                        filter.accountId(),
+                        List.of(0),
+                        Math.max(filter.fromId(), findSequenceBeforePeriod(lastSequence)),
+                        lastSequence,
+                        this::addEvents));
+    }
+
+    /** Returns a sequence number such that the runs that end before it precede {@code fromTimeMs}. A run's time may be unknown. */
+    private long findSequenceBeforePeriod(long maxSequence) {
+        long low = 0;
+        long high = maxSequence;
+        while (low < high) {
+            long middle = (low + high + 1) / 2;
+            long timeMs = findRun(middle).map(Row::number).orElse(0L);
+            if (timeMs != 0 && timeMs < fromTimeMs) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the first run that ends at or after {@code sequence}. */
+    private Optional<Row> findRun(long sequence) {
+        return view.findNearestRow(new RowKey(Table.EVENTS, filter.accountId(), 0, sequence, 0), false);
+    }
+
+    private boolean isEventSelected(DirectBuffer events, int offset) {
+        return filter.orderId() == 0
+                || (Messages.getTemplateId(events, offset) == OrderEventDecoder.TEMPLATE_ID
+                        && Messages.wrapDecoder(orderEvent, events, offset).orderId() == filter.orderId());
+    }
+
     private void addEvents(Row row) {
         DirectBuffer events = row.bytes();
         long sequence = EventRuns.getFirstSequence(row) - 1;
         for (int offset = 0; offset < events.capacity(); offset = MessageList.getNextItemOffset(events, offset)) {
-            if (++sequence >= filter.fromId()) {
+            if (++sequence >= filter.fromId() && isEventSelected(events, offset + MessageList.LENGTH_BYTES)) {
                 page.addMessage(
                         row.key().withOrder(sequence, 0),
                         new UnsafeBuffer(

@@ -28,6 +28,7 @@ final class AccountFeed implements SessionListener {
         session = new AsyncSession(group, options, this);
         subscribeToEvents();
         session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
+        checkMargins();
     }
 
     /** Completes once the subscription runs. A rejected one is tried again, because the account's budget may have been spent. */
@@ -50,6 +51,11 @@ final class AccountFeed implements SessionListener {
         isRejected = false;
         monitor = new FeedMonitor();
         session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+    }
+
+    private void checkMargins() {
+        session.scheduleTask(MarginCallMonitor.CHECK_PERIOD_MS, this::checkMargins);
+        stream.marginCalls.checkMargins(session);
     }
 
     private void checkStall() {

@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,7 +21,11 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads balances and positions. Version 2 of a call lists every market, and version 3 those that the account uses. */
 public final class BalanceEndpoints {
     /** Immutable, so that a reply for many markets can be formatted off the thread that carries orders. */
-    private record AccountView(AccountState state, Map<Integer, Market> marketsById) {}
+    private record AccountView(AccountState state, Map<Integer, Market> marketsById) {
+        Map<Integer, AccountState.Margin> indexMargins() {
+            return state.margins().stream().collect(Collectors.toMap(AccountState.Margin::marketId, margin -> margin));
+        }
+    }
 
     private final MarketCatalog catalog;
     private final String quoteAsset;
@@ -40,6 +46,8 @@ public final class BalanceEndpoints {
     public CompletableFuture<JsonNode> getAccount(WebAccount account, boolean hasAllMarkets) {
         return account.limitLists(() -> readAccount(account, "", hasAllMarkets).thenApplyAsync(view -> {
             AccountState state = view.state();
+            long orderMargin = computeOrderMargin(view);
+            String positionMargin = Json.formatCash(computeUsedMargin(state) - orderMargin);
             ObjectNode reply = addAvailableAmounts(account.formatPermissions(), state)
                     .put("totalWalletBalance", Json.formatCash(state.cash()))
                     .put("totalCrossWalletBalance", Json.formatCash(state.computeCrossCash()))
@@ -47,9 +55,14 @@ public final class BalanceEndpoints {
                     .put("totalUnrealizedProfit", Json.formatCash(state.equity() - state.cash()))
                     .put("totalCrossUnPnl", Json.formatCash(state.computeCrossEquity() - state.computeCrossCash()))
                     .put("totalInitialMargin", Json.formatCash(computeUsedMargin(state)))
+                    .put("totalPositionInitialMargin", positionMargin)
+                    .put("totalOpenOrderInitialMargin", Json.formatCash(orderMargin))
                     .put("totalMaintMargin", Json.formatCash(state.maintenanceMargin()))
                     .put("multiAssetsMargin", false);
-            reply.putArray("assets").add(formatAsset(state));
+            reply.putArray("assets")
+                    .add(formatAsset(state)
+                            .put("positionInitialMargin", positionMargin)
+                            .put("openOrderInitialMargin", Json.formatCash(orderMargin)));
             return reply.set("positions", formatPositions(view, "", hasAllMarkets));
         }));
     }
@@ -97,6 +110,21 @@ public final class BalanceEndpoints {
                         .sum();
     }
 
+    /** Returns the part of the used margin that open orders need. */
+    private static long computeOrderMargin(AccountView view) {
+        Map<Integer, AccountState.Margin> margins = view.indexMargins();
+        long total = 0;
+        for (AccountState.Position position : view.state().positions()) {
+            int marketId = position.marketId();
+            AccountState.Margin margin = margins.getOrDefault(marketId, AccountState.Margin.createDefault(marketId));
+            long amount = new MarginBrackets(
+                            Objects.requireNonNull(view.marketsById().get(marketId)))
+                    .computeOrderMargin(position, margin.leverage());
+            total += margin.mode() == MarginMode.ISOLATED ? Math.clamp(margin.equity(), 0, amount) : amount;
+        }
+        return total;
+    }
+
     private static ObjectNode addAvailableAmounts(ObjectNode object, AccountState state) {
         return object.put(
                         "availableBalance",
@@ -107,8 +135,7 @@ public final class BalanceEndpoints {
     private JsonNode formatPositions(AccountView view, String symbol, boolean hasAllMarkets) {
         Map<Integer, AccountState.Position> positions = new HashMap<>();
         view.state().positions().forEach(position -> positions.put(position.marketId(), position));
-        Map<Integer, AccountState.Margin> margins = new HashMap<>();
-        view.state().margins().forEach(margin -> margins.put(margin.marketId(), margin));
+        Map<Integer, AccountState.Margin> margins = view.indexMargins();
         long crossExcessMargin =
                 view.state().computeCrossEquity() - view.state().maintenanceMargin();
         return Json.writeArray(view.marketsById().values().stream()
@@ -136,13 +163,10 @@ public final class BalanceEndpoints {
         var brackets = new MarginBrackets(market);
         long notional = market.computeNotional(position.markPriceTicks(), position.lots());
         boolean isIsolated = margin.mode() == MarginMode.ISOLATED;
-        long maintenanceMargin = brackets.computeInitialMargin(Math.abs(notional)) / 2;
+        long maintenanceMargin = brackets.computeMaintenanceMargin(notional);
         long liquidationTicks = brackets.findLiquidationPrice(
                 position, isIsolated ? margin.equity() - maintenanceMargin : crossExcessMargin);
-        long exposure = market.computeNotional(
-                position.markPriceTicks(),
-                Math.max(position.lots() + position.openBuyLots(), position.openSellLots() - position.lots()));
-        long initialMargin = brackets.computeInitialMargin(exposure, margin.leverage());
+        long orderMargin = brackets.computeOrderMargin(position, margin.leverage());
         long positionMargin = brackets.computeInitialMargin(Math.abs(notional), margin.leverage());
         // The account and positionRisk calls spell the profit and the notional limit differently.
         ObjectNode reply = Json.createObject()
@@ -155,9 +179,9 @@ public final class BalanceEndpoints {
                 .put("unRealizedProfit", Json.formatCash(notional - position.cost()))
                 .put("unrealizedProfit", Json.formatCash(notional - position.cost()))
                 .put("liquidationPrice", market.formatPrice(liquidationTicks))
-                .put("initialMargin", Json.formatCash(initialMargin))
+                .put("initialMargin", Json.formatCash(positionMargin + orderMargin))
                 .put("positionInitialMargin", Json.formatCash(positionMargin))
-                .put("openOrderInitialMargin", Json.formatCash(initialMargin - positionMargin))
+                .put("openOrderInitialMargin", Json.formatCash(orderMargin))
                 .put("maintMargin", Json.formatCash(maintenanceMargin))
                 .put("maxNotionalValue", brackets.formatMaxNotional(margin.leverage()))
                 .put("maxNotional", brackets.formatMaxNotional(margin.leverage()))

@@ -76,6 +76,8 @@ public final class UserStream {
             Map.entry("actualPrice", "ap"),
             Map.entry("actualQty", "aq"));
 
+    final MarginCallMonitor marginCalls;
+
     private final UserSubscribers subscribers;
     private final Long2ObjectHashMap<List<Fill>> fillsByOrder = new Long2ObjectHashMap<>();
     private final ArrayDeque<OrderState> closedOrders = new ArrayDeque<>();
@@ -94,6 +96,7 @@ public final class UserStream {
         this.quoteAsset = quoteAsset;
         this.clock = clock;
         subscribers = new UserSubscribers(clock);
+        marginCalls = new MarginCallMonitor(catalog, subscribers, clock);
     }
 
     public UserSubscribers getSubscribers() {
@@ -121,6 +124,7 @@ public final class UserStream {
     /** Closes the streams, because they would miss events. */
     void interruptStreams(String reason) {
         fillsByOrder.clear();
+        marginCalls.invalidateReading();
         subscribers.closeAll(reason);
     }
 
@@ -203,7 +207,7 @@ public final class UserStream {
                 event.isolatedCash(),
                 0,
                 fill.timeMs(),
-                Stream.of(formatPosition(
+                Stream.of(formatChangedPosition(
                         market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash())));
     }
 
@@ -225,20 +229,25 @@ public final class UserStream {
                 event.isolatedCash(),
                 0,
                 event.timeMs(),
-                Stream.of(formatPosition(
+                Stream.of(formatChangedPosition(
                         market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash())));
     }
 
     /** The catalog's mark is at most a second old. */
-    private static ObjectNode formatPosition(Market market, long lots, long cost, MarginMode mode, long positionCash) {
-        boolean isIsolated = mode == MarginMode.ISOLATED;
+    private static ObjectNode formatChangedPosition(
+            Market market, long lots, long cost, MarginMode mode, long positionCash) {
+        return formatPosition(market, market.state().markPriceTicks(), lots, cost, mode, positionCash)
+                .put("ep", market.formatAveragePrice(cost, lots))
+                .put("mt", mode == MarginMode.ISOLATED ? "isolated" : "cross");
+    }
+
+    static ObjectNode formatPosition(
+            Market market, long markTicks, long lots, long cost, MarginMode mode, long positionCash) {
         return Json.createObject()
                 .put("s", market.getSymbol())
                 .put("pa", market.formatQuantity(lots))
-                .put("ep", market.formatAveragePrice(cost, lots))
-                .put("up", Json.formatCash(market.computeNotional(market.state().markPriceTicks(), lots) - cost))
-                .put("iw", isIsolated ? Json.formatCash(positionCash) : "0")
-                .put("mt", isIsolated ? "isolated" : "cross")
+                .put("up", Json.formatCash(market.computeNotional(markTicks, lots) - cost))
+                .put("iw", mode == MarginMode.ISOLATED ? Json.formatCash(positionCash) : "0")
                 .put("ps", "BOTH");
     }
 
@@ -350,6 +359,7 @@ public final class UserStream {
 
     private void publishAccount(
             String reason, long cash, long isolatedCash, long change, long timeMs, Stream<ObjectNode> positions) {
+        marginCalls.invalidateReading();
         ObjectNode fields = Json.createObject().put("m", reason).set("P", Json.createArray(positions));
         fields.putArray("B")
                 .addObject()

@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.history;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.client.history.AccountEvent;
 import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.protocol.HistoryKinds;
@@ -40,6 +41,7 @@ public final class HistoryWindow<T> {
     /** The gaps of all pages, each of which may come from another archive. */
     private final NavigableSet<HistoryPage.Gap> gaps = new TreeSet<>(GAP_ORDER);
 
+    private String overflowMessage = "The period holds too many other rows; narrow it with startTime and endTime.";
     private int remainingSkipCount;
     private int retryCount;
 
@@ -100,10 +102,45 @@ public final class HistoryWindow<T> {
                 });
     }
 
+    /** Reads every update of {@code order}, the oldest first, or fails if the archive may lack one. */
+    static CompletableFuture<List<AccountEvent.OrderUpdate>> readUpdates(AsyncSession session, OrderState order) {
+        // An archive of an earlier release ignores the order id.
+        var window = new HistoryWindow<AccountEvent>(
+                session,
+                _ -> 0,
+                event -> event instanceof AccountEvent.OrderUpdate update && update.orderId() == order.orderId(),
+                0,
+                Integer.MAX_VALUE,
+                /* isFromStart= */ true);
+        window.overflowMessage = "The order has too many updates, or its account too many events since its placement.";
+        return window.readPages(HistoryQuery.EVENTS.withMarket(order.marketId()).withOrderId(order.orderId()), 1)
+                .thenApply(rows -> {
+                    List<AccountEvent.OrderUpdate> updates = rows.stream()
+                            .map(AccountEvent.OrderUpdate.class::cast)
+                            .toList();
+                    long closeTimeMs = updates.stream()
+                            .filter(update -> isClosed(update.status()) && update.timeMs() != 0)
+                            .mapToLong(AccountEvent.OrderUpdate::timeMs)
+                            .findAny()
+                            .orElse(Long.MAX_VALUE);
+                    for (HistoryPage.Gap gap : window.gaps) {
+                        if (gap.fromTimeMs() <= closeTimeMs) {
+                            throw new ApiException(
+                                    ApiException.BAD_PERIOD,
+                                    describeGap(gap) + ", in which the order may have changed.");
+                        }
+                    }
+                    return updates;
+                });
+    }
+
+    private static boolean isClosed(OrderStatus status) {
+        return status == OrderStatus.FILLED || status == OrderStatus.CANCELLED;
+    }
+
     /** During a gap an open order may have closed, and a client order id may have been used again. */
     private static boolean isFinal(OrderState order, long requestedId, HistoryPage.Gap lastGap) {
-        boolean isClosed = order.status() == OrderStatus.FILLED || order.status() == OrderStatus.CANCELLED;
-        return order.updateTimeMs() > lastGap.toTimeMs() || (isClosed && requestedId != 0);
+        return order.updateTimeMs() > lastGap.toTimeMs() || (isClosed(order.status()) && requestedId != 0);
     }
 
     /** Returns the rows, the oldest first. */
@@ -124,9 +161,7 @@ public final class HistoryWindow<T> {
                 return CompletableFuture.completedFuture(rows);
             }
             if (pageNumber == maxPageCount) {
-                throw new ApiException(
-                        ApiException.BAD_PERIOD,
-                        "The period holds too many other rows; narrow it with startTime and endTime.");
+                throw new ApiException(ApiException.BAD_PERIOD, overflowMessage);
             }
             return readPages(nextQuery, pageNumber + 1);
         });
@@ -171,8 +206,10 @@ public final class HistoryWindow<T> {
 
     private static ApiException createGapError(HistoryPage.Gap gap) {
         return new ApiException(
-                ApiException.BAD_PERIOD,
-                "The archive has no history from time=" + gap.fromTimeMs() + " to time=" + gap.toTimeMs()
-                        + "; choose a startTime and an endTime outside of that.");
+                ApiException.BAD_PERIOD, describeGap(gap) + "; choose a startTime and an endTime outside of that.");
+    }
+
+    private static String describeGap(HistoryPage.Gap gap) {
+        return "The archive has no history from time=" + gap.fromTimeMs() + " to time=" + gap.toTimeMs();
     }
 }

@@ -76,6 +76,19 @@ public final class MarginBrackets {
                 || (chosenLeverage != 0 && Math.ceilDiv(notional, chosenLeverage) >= computeInitialMargin(notional));
     }
 
+    /** Returns the initial margin that the open orders add to that of the position, in cash units. */
+    public long computeOrderMargin(AccountState.Position position, int chosenLeverage) {
+        long exposureLots =
+                Math.max(position.lots() + position.openBuyLots(), position.openSellLots() - position.lots());
+        return computeInitialMargin(market.computeNotional(position.markPriceTicks(), exposureLots), chosenLeverage)
+                - computeInitialMargin(
+                        market.computeNotional(position.markPriceTicks(), Math.abs(position.lots())), chosenLeverage);
+    }
+
+    public long computeMaintenanceMargin(long signedNotional) {
+        return computeInitialMargin(Math.abs(signedNotional)) / 2;
+    }
+
     public long computeInitialMargin(long notional, int chosenLeverage) {
         return Math.max(
                 computeInitialMargin(notional), chosenLeverage == 0 ? 0 : Math.ceilDiv(notional, chosenLeverage));

@@ -15,6 +15,7 @@ import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.history.HistoryWindow;
+import com.lucerna.exchange.webapi.history.OrderAmendments;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.order.OrderParser.Dialect;
@@ -280,6 +281,12 @@ public final class OrderEndpoints {
 
     public CompletableFuture<JsonNode> getOrder(WebAccount account, Parameters parameters) {
         return readOrder(account, parameters).thenApply(this::formatOrder);
+    }
+
+    public CompletableFuture<JsonNode> listAmendments(WebAccount account, Parameters parameters) {
+        return readOrder(account, parameters)
+                .thenCompose(order -> OrderAmendments.listAmendments(
+                        account, parameters, order, catalog.getMarket(order.marketId())));
     }
 
     public CompletableFuture<JsonNode> getOpenOrder(WebAccount account, Parameters parameters) {

@@ -109,6 +109,7 @@ public final class WebApi {
         addCommand("PUT /fapi/v1/batchOrders", orders::amendBatch);
         addSigned("POST /fapi/v1/order/test", orders::testOrder);
         addSigned("GET /fapi/v1/openOrder", orders::getOpenOrder);
+        addSigned("GET /fapi/v1/orderAmendment", orders::listAmendments);
         addCommand("DELETE /fapi/v1/batchOrders", orders::cancelBatch);
         addCommand("DELETE /fapi/v1/allOpenOrders", orders::cancelAllOrders);
         addCommand("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
