@@ -12,39 +12,31 @@ import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.result.Histograms;
-import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.settlement.HttpRegistry;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Times each kind of call, one call at a time on an idle exchange, and prints a row for each. */
 public final class CallTimer {
+    static final String SYMBOL_PARAMETER = "symbol=" + SYMBOL;
+
     private static final int MAX_CALL_COUNT = 200;
     private static final int DEPTH_LEVEL_COUNT = 1_000;
     /** The timed orders are priced between the best bid and ask, so they leave the book unchanged. */
     private static final String REST_ORDER_PARAMETERS =
             "&side=BUY&type=LIMIT&timeInForce=IOC&quantity=0.001&price=10000&newClientOrderId=call-";
 
-    private static final String ROW_FORMAT = "%-9s %-14s %6s %12s %12s";
+    private static final String ROW_FORMAT = "%-9s %-30s %6s %12s %12s";
 
     private final CallsExchange exchange;
     private final Deployment deployment;
@@ -62,8 +54,15 @@ public final class CallTimer {
     public void timeAllCalls() throws IOException {
         printer.accept(ROW_FORMAT.formatted("interface", "call", "count", "median_ms", "max_ms"));
         timeSessionCalls();
-        timeRestCalls();
-        timeRegistryCalls();
+        try (var rest = new RestCaller(deployment)) {
+            timeRestCalls(rest);
+            timeRegistryCalls();
+            timeCommands();
+            new TraderCalls(exchange, this, rest).timeAllCalls();
+        }
+    }
+
+    private void timeCommands() {
         String key = "--key=" + TRADER_ID;
         String account = "--account=" + exchange.getLastAccountId();
         timeCall(
@@ -114,49 +113,23 @@ public final class CallTimer {
         }
     }
 
-    private void timeRestCalls() throws IOException {
-        var tls = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(deployment.getAuthorityCertificateFile().toFile())
-                .build();
-        ApiKey key = DeploymentClients.deriveApiKey(deployment, TRADER_ID);
-        try (HttpClient client = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .sslContext(tls.context())
-                .build()) {
-            timeCall("REST", "order", index -> sendRequest(client, key, "v1/order", REST_ORDER_PARAMETERS + index));
-            timeCall("REST", "account", _ -> sendRequest(client, key, "v3/account", ""));
-            if (requestStatus(client, key, "v1/openOrders", "") == HttpURLConnection.HTTP_BAD_REQUEST) {
-                printer.accept(ROW_FORMAT.formatted("REST", "open orders", 0, "too many", ""));
-            } else {
-                timeCall("REST", "open orders", _ -> sendRequest(client, key, "v1/openOrders", ""));
-            }
-            timeCall("REST", "depth", _ -> sendRequest(client, key, "v1/depth", ""));
-        }
+    private void timeRestCalls(RestCaller rest) {
+        timeCall(
+                "REST",
+                "order",
+                index -> rest.sendRequest("POST /fapi/v1/order", SYMBOL_PARAMETER + REST_ORDER_PARAMETERS + index));
+        timeRestCall(rest, "account", "GET /fapi/v3/account", _ -> "");
+        timeRestCall(rest, "open orders", "GET /fapi/v1/openOrders", _ -> SYMBOL_PARAMETER);
+        timeRestCall(rest, "depth", "GET /fapi/v1/depth", _ -> SYMBOL_PARAMETER);
     }
 
-    private void sendRequest(HttpClient client, ApiKey key, String path, String orderParameters) {
-        int status = requestStatus(client, key, path, orderParameters);
-        if (status != HttpURLConnection.HTTP_OK) {
-            throw new UserInputException("path=" + path + " was answered with status=" + status);
+    /** A call that the exchange answers with an error, as past a limit, gets a row with that error. */
+    void timeRestCall(RestCaller rest, String callName, String route, IntFunction<String> parameters) {
+        try {
+            timeCall("REST", callName, index -> rest.sendRequest(route, parameters.apply(index)));
+        } catch (UserInputException exception) {
+            printer.accept(ROW_FORMAT.formatted("REST", callName, 0, "", "") + exception.getMessage());
         }
-    }
-
-    /** Sends a GET if {@code orderParameters} is empty, and otherwise a POST. */
-    private int requestStatus(HttpClient client, ApiKey key, String path, String orderParameters) {
-        var gateway = deployment.exchange().getGateway(0);
-        String query = "symbol=" + SYMBOL + orderParameters + "&timestamp=" + System.currentTimeMillis();
-        URI uri = URI.create("https://" + gateway.host() + ":" + gateway.webPort() + "/fapi/" + path + "?" + query
-                + "&signature=" + HexFormat.of().formatHex(key.sign(query.getBytes(StandardCharsets.US_ASCII))));
-        return client.sendAsync(
-                        HttpRequest.newBuilder(uri)
-                                .method(orderParameters.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.noBody())
-                                .header("X-MBX-APIKEY", key.computeWebKey())
-                                .build(),
-                        HttpResponse.BodyHandlers.discarding())
-                .join()
-                .statusCode();
     }
 
     /** Each claim is another account's while there are enough, so that it pays. */
@@ -172,7 +145,7 @@ public final class CallTimer {
                 .orElseThrow();
     }
 
-    private void timeCall(String interfaceName, String callName, IntConsumer call) {
+    void timeCall(String interfaceName, String callName, IntConsumer call) {
         Histogram latency = Histograms.createHistogram();
         long deadlineNs = System.nanoTime() + duration.toNanos();
         int callCount = 0;

@@ -43,6 +43,7 @@ public final class CallsExchange {
 
     static final long PRICE_TICKS = 1_000_000;
     private static final int LEVEL_COUNT_PER_SIDE = 10_000;
+    private static final int SPARE_ORDER_COUNT = 10_000;
     private static final long TRADER_DEPOSIT = 1L << 50;
     private static final int MAX_CONCURRENT_FRAMES = 32;
     private static final int MAX_CONCURRENT_LOGINS = 256;
@@ -118,8 +119,11 @@ public final class CallsExchange {
 
     private void createAccounts(ExchangeClient administrator) {
         var commands = new AdminCommands()
-                .setAccount(TRADER_ID, orderCount + 1, Integer.MAX_VALUE / 1_000)
-                .issueKey(TRADER_ID, TRADER_ID, Set.of(Scope.READ, Scope.TRADE, Scope.ORACLE));
+                .setAccount(TRADER_ID, orderCount + SPARE_ORDER_COUNT, Integer.MAX_VALUE / 1_000)
+                .issueKey(
+                        TRADER_ID,
+                        TRADER_ID,
+                        Set.of(Scope.READ, Scope.TRADE, Scope.ORACLE, Scope.WITHDRAW, Scope.RISK, Scope.MANAGE));
         for (int id = TRADER_ID + 1; id <= getLastAccountId(); id++) {
             if (commands.setAccount(id, 0, 0)
                             .issueKey(id, id, Set.of(Scope.WITHDRAW))

@@ -22,10 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Times single calls against a new cluster. */
-@Command(
-        name = "calls",
-        description =
-                "Time orders, reads, book snapshots, proofs and claims through the SDK, REST and this command line.")
+@Command(name = "calls", description = "Time single calls through the SDK, REST and this command line.")
 final class CallsCommand implements Callable<Integer> {
     private static final long EPOCH_LENGTH_MS = 3_600_000;
 
@@ -68,6 +65,7 @@ final class CallsCommand implements Callable<Integer> {
             LocalCluster cluster = directory.addResource(DeploymentBuilder.createLocalCluster(
                     directory.getDeploymentPath(),
                     DeploymentPlan.createLocal(3, 2, 1, EPOCH_LENGTH_MS).withElectionTimeoutMs(500)));
+            DeploymentBuilder.addArchive(cluster.getDeployment(), DeploymentPlan.LOOPBACK);
             var exchange = new CallsExchange(
                     cluster.disableCpuPlacement().start().getDeployment(),
                     orderCount,

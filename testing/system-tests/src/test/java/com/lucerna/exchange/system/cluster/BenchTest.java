@@ -56,7 +56,9 @@ final class BenchTest {
                 .containsPattern("SDK +book snapshot +1 ")
                 .containsPattern("(?s)SDK +order +1 .*REST +order +1 .*CLI +order +1 ")
                 .containsPattern("REST +open orders +1 ")
-                .containsPattern("CLI +claim +1 ");
+                .containsPattern("CLI +claim +1 ")
+                .containsPattern("(?s)SDK +mass quote +1 .*REST +orderAmendment +1 ")
+                .doesNotContain("status=");
     }
 
     @Test
