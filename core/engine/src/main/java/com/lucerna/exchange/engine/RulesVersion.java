@@ -11,7 +11,7 @@ public final class RulesVersion {
     /** Released, like {@link #V2}. */
     public static final int V4 = 4;
 
-    /** The version that {@code docs/trading-rules.md} describes. {@link Rules} names its differences. */
+    /** Released, like {@link #V2}. {@code docs/trading-rules.md} describes it, and {@link Rules} names its differences. */
     public static final int V5 = 5;
 
     public static final int CURRENT = 5;

@@ -22,9 +22,12 @@ import uk.co.real_logic.sbe.xml.SetType;
 import uk.co.real_logic.sbe.xml.Type;
 import uk.co.real_logic.sbe.xml.XmlSchemaParser;
 
-/** Fails if a released element of a schema changes, or if a new one lacks its {@code sinceVersion}. */
+/**
+ * Fails if a released element of a schema changes, or if a new one lacks its {@code sinceVersion}.
+ * {@code -Dlucerna.recordSchema} records the latest version, for its release.
+ */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3})
+@ValueSource(ints = {1, 2, 3, 4})
 final class ReleasedSchemaTest {
     private final Set<String> lines = new TreeSet<>();
 
@@ -48,9 +51,11 @@ final class ReleasedSchemaTest {
                 }
             }
         }
-        assertThat(lines)
-                .containsExactlyInAnyOrderElementsOf(
-                        Files.readAllLines(Path.of("src/test/resources/schema-version-" + releasedVersion + ".txt")));
+        Path recording = Path.of("src/test/resources/schema-version-" + releasedVersion + ".txt");
+        if (releasedVersion == MessageVersions.LATEST && System.getProperty("lucerna.recordSchema") != null) {
+            Files.write(recording, lines);
+        }
+        assertThat(lines).containsExactlyInAnyOrderElementsOf(Files.readAllLines(recording));
     }
 
     private String describeFields(List<Field> fields) {
