@@ -63,7 +63,7 @@ final class CpuGrant {
             useClaim(nextClaim);
         }
         long workCount = request.getWorkCount();
-        boolean isBusy = workCount - lastWorkCount >= MIN_BUSY_WORK_COUNT;
+        boolean isBusy = workCount - lastWorkCount >= MIN_BUSY_WORK_COUNT && request.isOnOrderPath.getAsBoolean();
         lastWorkCount = workCount;
         isWaiting &= isBusy;
         busyIntervalCount = isBusy ? busyIntervalCount + 1 : 0;

@@ -8,6 +8,9 @@ enum CpuPriority {
     AUXILIARY_LOAD(6, 3),
     /** A load generator's thread, which must not take a CPU that a server needs. */
     LOAD(4, 4),
+    /** A leader's thread for the gateways' sockets. Two share that work, whereas one engine executes every request. */
+    ORDER_PORT(1, 8),
+
     /** A server's thread on the order path. */
     SERVER(1, 16);
 

@@ -3,6 +3,7 @@ package com.lucerna.exchange.affinity;
 import com.lucerna.exchange.transport.PollingPolicy;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's request for a CPU of its own, which {@link CpuPlacement} grants while the thread is busy. */
@@ -14,12 +15,20 @@ public final class CpuRequest implements PollingPolicy {
 
     final CpuPriority priority;
 
+    /** While this is false, the thread's work does not count as busy. The placement's thread calls it. */
+    final BooleanSupplier isOnOrderPath;
+
     /** One value, alone on its cache line. */
     private final AtomicLongArray workCount = new AtomicLongArray(2 * COUNT_INDEX + 1);
 
     private volatile boolean isGranted;
 
     private CpuRequest(@Nullable Path directory, CpuPriority priority) {
+        this(directory, priority, () -> true);
+    }
+
+    private CpuRequest(@Nullable Path directory, CpuPriority priority, BooleanSupplier isOnOrderPath) {
+        this.isOnOrderPath = isOnOrderPath;
         this.directory = directory;
         this.priority = priority;
     }
@@ -27,6 +36,11 @@ public final class CpuRequest implements PollingPolicy {
     /** For a thread of the order path that polls while it has the CPU. */
     public static CpuRequest forServer() {
         return new CpuRequest(null, CpuPriority.SERVER);
+    }
+
+    /** For an operator's thread that serves the gateways. On a follower it only sends statuses, however many. */
+    public static CpuRequest forOrderPort(BooleanSupplier isLeader) {
+        return new CpuRequest(null, CpuPriority.ORDER_PORT, isLeader);
     }
 
     /** For a polling thread of a load generator. */

@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,6 +164,36 @@ class CpuPlacementTest {
             assertThat(loads).filteredOn(CpuRequest::isPollingAllowed).hasSize(2);
             assertThat(auxiliaries).noneMatch(CpuRequest::isPollingAllowed);
         }
+    }
+
+    @Test
+    void passesTheCpuOfAnOrderPortToAnEngineThatBecomesBusyLater() throws Exception {
+        addProcesses(2, CpuRequest::forServer);
+        List<CpuRequest> ports = addProcesses(2, () -> CpuRequest.forOrderPort(() -> true));
+        runProcesses(2);
+        assertThat(ports).allMatch(CpuRequest::isPollingAllowed);
+
+        List<CpuRequest> engines = addProcesses(1, CpuRequest::forServer);
+        runProcesses(20);
+        assertThat(engines).allMatch(CpuRequest::isPollingAllowed);
+        assertThat(ports).filteredOn(CpuRequest::isPollingAllowed).hasSize(1);
+    }
+
+    @Test
+    void grantsACpuToABusyOrderPortOnlyOnTheLeader() throws Exception {
+        var isLeader = new AtomicBoolean();
+        CpuRequest port =
+                addProcesses(1, () -> CpuRequest.forOrderPort(isLeader::get)).getFirst();
+        runProcesses(10);
+        assertThat(port.isPollingAllowed()).isFalse();
+
+        isLeader.set(true);
+        runProcesses(2);
+        assertThat(port.isPollingAllowed()).isTrue();
+
+        isLeader.set(false);
+        runProcesses(41);
+        assertThat(port.isPollingAllowed()).isFalse();
     }
 
     @Test

@@ -113,8 +113,8 @@ final class OperatorServer {
         TlsCredentials credentials = Futures.awaitResult(pendingCredentials);
         writerLoop.setPollingPolicy(CpuRequest.forDiskWriter(deployment.getDataDirectory(name)));
         getLoop(AgentRole.CONSENSUS).setPollingPolicy(CpuRequest.forServer());
-        getLoop(AgentRole.ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
-        getLoop(AgentRole.SECOND_ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
+        getLoop(AgentRole.ORDER_PORT).setPollingPolicy(CpuRequest.forOrderPort(this::isLeader));
+        getLoop(AgentRole.SECOND_ORDER_PORT).setPollingPolicy(CpuRequest.forOrderPort(this::isLeader));
         getLoop(AgentRole.ENGINE).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.FEED).setPollingPolicy(new ShortTimeSlice());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
@@ -238,6 +238,10 @@ final class OperatorServer {
         while (isLeading(node.getReport()) && System.nanoTime() - startNs < TRANSFER_TIMEOUT_NS) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
         }
+    }
+
+    private boolean isLeader() {
+        return node.getReport().role() == OperatorRole.LEADER;
     }
 
     private static boolean isLeading(OperatorReport report) {
