@@ -9,6 +9,9 @@ final class Stream {
     static final long NO_RECORD = -1;
     private static final FeedLink[] NO_SUBSCRIBERS = {};
 
+    /** The id of the market or account, or 0 for the fills. */
+    final int key;
+
     /** The {@link StreamHistory} address of the newest record, which may have been overwritten. */
     long lastAddress = NO_RECORD;
 
@@ -22,6 +25,10 @@ final class Stream {
 
     /** The number of records after the last chunk. */
     int openChunkSize;
+
+    Stream(int key) {
+        this.key = key;
+    }
 
     void addSubscriber(FeedLink subscriber) {
         removeSubscriber(subscriber);

@@ -65,6 +65,10 @@ final class StreamHistory {
         stream.openChunkSize++;
     }
 
+    boolean hasRecord(Stream stream) {
+        return stream.lastAddress >= firstValidAddress;
+    }
+
     private void closeChunk(Stream stream) {
         if (stream.chunkEnds == null) {
             stream.chunkEnds = new LongArrayQueue();

@@ -22,19 +22,20 @@ final class StreamRouter {
 
     private final StreamHistory privateHistory;
     private final Int2ObjectHashMap<Stream> marketStreams = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<Stream> accountStreams = new Int2ObjectHashMap<>();
+    private final AccountStreams accountStreams;
     private final ExpandableArrayBuffer fillRecord = new ExpandableArrayBuffer();
     private final LongArrayList replayAddresses = new LongArrayList();
     private final FrameWriter writer = new FrameWriter();
     private final StreamStartEncoder startEncoder = new StreamStartEncoder();
     private final SessionEndedOutputDecoder endedDecoder = new SessionEndedOutputDecoder();
-    private Stream fillStream = new Stream();
+    private Stream fillStream = new Stream(0);
     private long position;
     private long revocationPosition;
 
     StreamRouter(OperatorSettings settings) {
         marketHistory = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
         privateHistory = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
+        accountStreams = new AccountStreams(privateHistory);
     }
 
     /** Returns the input position through which outputs have been routed or skipped. */
@@ -54,13 +55,14 @@ final class StreamRouter {
         marketHistory.restartAfter(skippedPosition);
         privateHistory.restartAfter(skippedPosition);
         marketStreams.clear();
-        accountStreams.clear();
-        fillStream = new Stream();
+        accountStreams.clearStreams();
+        fillStream = new Stream(0);
     }
 
     /** Routes the output records of the entry at {@code entryPosition}. */
     void routeOutputs(long entryPosition, DirectBuffer outputs, int length) {
         position = entryPosition;
+        accountStreams.evictStreams();
         for (int offset = 0, recordLength; offset < length; offset += recordLength) {
             recordLength = OutputRecord.getRecordLength(outputs, offset);
             int route = OutputRecord.getRoute(outputs, offset);
@@ -68,10 +70,10 @@ final class StreamRouter {
                 revocationPosition = isRevocation(outputs, offset) ? entryPosition : revocationPosition;
                 continue;
             }
-            var streams = route == OutputRecord.ROUTE_MARKET ? marketStreams : accountStreams;
+            StreamKind kind = route == OutputRecord.ROUTE_MARKET ? StreamKind.MARKET : StreamKind.ACCOUNT;
             var history = route == OutputRecord.ROUTE_MARKET ? marketHistory : privateHistory;
             publishRecord(
-                    history, getStream(streams, OutputRecord.getKey(outputs, offset)), outputs, offset, recordLength);
+                    history, getStream(kind, OutputRecord.getKey(outputs, offset)), outputs, offset, recordLength);
             if (OutputRecord.getTemplateId(outputs, offset) == FillEventDecoder.TEMPLATE_ID) {
                 fillRecord.putBytes(0, outputs, offset, recordLength);
                 OutputRecord.putHeader(
@@ -149,21 +151,17 @@ final class StreamRouter {
         Stream stream = getStream(kind, key);
         subscriber.unsubscribe(stream);
         // Clients choose the keys, so streams that do not exist must not accumulate.
-        if (stream.lastAddress == Stream.NO_RECORD && stream.subscribers.length == 0 && kind != StreamKind.FILLS) {
-            (kind == StreamKind.MARKET ? marketStreams : accountStreams).remove(key);
+        if (stream.lastAddress == Stream.NO_RECORD && stream.subscribers.length == 0 && kind == StreamKind.MARKET) {
+            marketStreams.remove(key);
         }
     }
 
     private Stream getStream(StreamKind kind, int key) {
         return switch (kind) {
-            case MARKET -> getStream(marketStreams, key);
-            case ACCOUNT -> getStream(accountStreams, key);
+            case MARKET -> marketStreams.computeIfAbsent(key, (int marketId) -> new Stream(marketId));
+            case ACCOUNT -> accountStreams.getStream(key);
             case FILLS -> fillStream;
             default -> throw new MalformedFrameException("unknown stream=" + kind);
         };
-    }
-
-    private static Stream getStream(Int2ObjectHashMap<Stream> streams, int key) {
-        return streams.computeIfAbsent(key, (int _) -> new Stream());
     }
 }

@@ -25,7 +25,7 @@ class StreamHistoryTest {
     @Test
     void replaysExactlyOrReportsAGap() {
         Stream[] streams = new Stream[STREAM_COUNT];
-        Arrays.setAll(streams, _ -> new Stream());
+        Arrays.setAll(streams, _ -> new Stream(0));
         // The element at index i is the position of the record with sequence i + 1.
         List<List<Long>> positions = new ArrayList<>();
         Arrays.stream(streams).forEach(_ -> positions.add(new ArrayList<>()));
@@ -68,18 +68,18 @@ class StreamHistoryTest {
     @Test
     void reportsAGapForPositionsThatWereSkipped() {
         history.restartAfter(100);
-        assertThat(history.collectReplay(new Stream(), 0, 99, false, new LongArrayList()))
+        assertThat(history.collectReplay(new Stream(0), 0, 99, false, new LongArrayList()))
                 .isFalse();
-        assertThat(history.collectReplay(new Stream(), 5, 0, false, new LongArrayList()))
+        assertThat(history.collectReplay(new Stream(0), 5, 0, false, new LongArrayList()))
                 .isFalse();
-        assertThat(history.collectReplay(new Stream(), 5, 100, false, new LongArrayList()))
+        assertThat(history.collectReplay(new Stream(0), 5, 100, false, new LongArrayList()))
                 .isTrue();
     }
 
     @Test
     void replaysEveryRecordThatItHolds() {
         var largeHistory = new StreamHistory(16 * CAPACITY_BYTES, MAX_REPLAY_COUNT);
-        var stream = new Stream();
+        var stream = new Stream(0);
         for (long sequence = 1; sequence <= MAX_REPLAY_COUNT + 1; sequence++) {
             appendRecord(largeHistory, stream, sequence, sequence);
         }
@@ -91,7 +91,7 @@ class StreamHistoryTest {
     @Test
     void replaysPageByPageUntilItsRecordsAreOverwritten() {
         var largeHistory = new StreamHistory(1 << 20, MAX_REPLAY_COUNT);
-        var stream = new Stream();
+        var stream = new Stream(0);
         int chunkSize = StreamHistory.CHUNK_RECORD_COUNT;
         LongStream.rangeClosed(1, 3L * chunkSize)
                 .forEach(sequence -> appendRecord(largeHistory, stream, sequence, sequence));
