@@ -115,6 +115,7 @@ public final class StoredRegistry implements AutoCloseable {
             isMarked = true;
         }
         hasJoined = true;
+        replication.markTablesBuilt();
         long term = replication.getLeaderTerm();
         if (term != Replication.NO_TERM) {
             startLeadership(term);

@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
@@ -92,6 +93,11 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     void launchReplica(int id) {
+        launchReplica(id, StoredRegistry::catchUp);
+    }
+
+    /** Calls {@code catchUp} periodically. */
+    void launchReplica(int id, Consumer<StoredRegistry> catchUp) {
         fatalErrors.remove(id);
         StoredRegistry stored = StoredRegistry.openReplica(deployment, id, RegistryFixture.GENESIS);
         RegistryReplicas.Replica config =
@@ -104,7 +110,7 @@ final class ReplicaCluster implements AutoCloseable {
         var _ = timer.scheduleWithFixedDelay(
                 () -> {
                     try {
-                        stored.catchUp();
+                        catchUp.accept(stored);
                     } catch (RegistryUnavailableException _) {
                         // The next call tries again.
                     } catch (RuntimeException e) {

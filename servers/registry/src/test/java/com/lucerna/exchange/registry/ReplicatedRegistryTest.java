@@ -135,6 +135,25 @@ class ReplicatedRegistryTest {
         checkTransfers();
     }
 
+    /** The tables of ten million deposits take most of a minute to build. */
+    @Test
+    void firstReplicaLeadsOnlyOnceItHasBuiltItsTables() {
+        startAndFundVault();
+        cluster.stopReplicas(0);
+        cluster.waitUntil(
+                "a survivor leads",
+                () -> cluster.getStored(1).isLeader() || cluster.getStored(2).isLeader());
+
+        cluster.launchReplica(0, stored -> stored.getReplication().joinReplicas(() -> {}));
+        cluster.waitUntil("replicaId=0 votes", cluster.getStored(0).getReplication()::isReady);
+        // 4 s exceed the time after which a leader hands over to a preferred replica.
+        LockSupport.parkNanos(4_000_000_000L);
+
+        assertThat(cluster.getStored(0).isLeader()).isFalse();
+        cluster.getStored(0).catchUp();
+        transferFunds(cluster.waitForLeader(0));
+    }
+
     @Test
     void leaderThatNoOperatorReachesHandsOver() {
         startAndFundVault();

@@ -44,9 +44,12 @@ class AccountStreamsTest {
         Stream evicted = streams.getStream(2);
 
         assertThat(evicted.lastAddress).isEqualTo(Stream.NO_RECORD);
-        assertThat(history.collectReplay(evicted, 1, 0, true, new LongArrayList())).isFalse();
-        assertThat(history.collectReplay(evicted, 1, 1, false, new LongArrayList())).isFalse();
-        assertThat(history.collectReplay(evicted, 2, position, false, new LongArrayList())).isTrue();
+        assertThat(history.collectReplay(evicted, 1, 0, true, new LongArrayList()))
+                .isFalse();
+        assertThat(history.collectReplay(evicted, 1, 1, false, new LongArrayList()))
+                .isFalse();
+        assertThat(history.collectReplay(evicted, 2, position, false, new LongArrayList()))
+                .isTrue();
     }
 
     private Stream appendRecord(int accountId) {

@@ -94,6 +94,11 @@ public final class RaftJournal implements Journal, Replication {
     }
 
     @Override
+    public void markTablesBuilt() {
+        Objects.requireNonNull(agent).markTablesBuilt();
+    }
+
+    @Override
     public Journal getJournal() {
         return this;
     }

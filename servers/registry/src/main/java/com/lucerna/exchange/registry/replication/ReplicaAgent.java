@@ -90,6 +90,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     private long nextTransferNs = System.nanoTime();
     private volatile long leaderTerm = Replication.NO_TERM;
     private volatile boolean isReady;
+    private volatile boolean hasTables;
 
     /** Starts the threads. {@code logDirectory} must hold an intact log. */
     ReplicaAgent(
@@ -137,6 +138,11 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     static void replaceLog(Path directory) {
         IoUtil.delete(directory.toFile(), /* ignoreFailures= */ false);
         SegmentedLog.format(new DirectVolume(directory), LOG_SETTINGS);
+    }
+
+    void markTablesBuilt() {
+        hasTables = true;
+        loop.wake();
     }
 
     long getLeaderTerm() {
@@ -211,7 +217,8 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
                 .entrySet()
                 .removeIf(contact -> !waitingOperators.contains(contact.getKey())
                         && System.nanoTime() - contact.getValue() > CONTACT_TIMEOUT_NS);
-        probes.setPriority(replicaId, applier.isHealthy() ? contactTimesNs.size() : TermProbes.UNELECTABLE);
+        probes.setPriority(
+                replicaId, hasTables && applier.isHealthy() ? contactTimesNs.size() : TermProbes.UNELECTABLE);
         leaderTerm = applier.getVerifiedIndex() >= raft.getTermStartIndex() ? raft.getTerm() : Replication.NO_TERM;
         isReady = applier.isHealthy() && raft.isRecovered() && raft.hasLiveLeader() && applier.getVerifiedIndex() > 0;
         long nowNs = System.nanoTime();

@@ -26,6 +26,9 @@ public interface Replication {
         }
     }
 
+    /** Until this call the replica can answer nothing, so it gets no leadership transfer, and hands over if it is elected. */
+    default void markTablesBuilt() {}
+
     /** Returns the term in which this replica leads and has every committed entry, or {@link #NO_TERM}. The term may have ended. */
     default long getLeaderTerm() {
         return 0;
