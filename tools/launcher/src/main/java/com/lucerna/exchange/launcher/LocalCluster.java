@@ -31,6 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ProcessTable processes;
     private final StatusClient statusClient;
     private final Map<Node, JavaLauncher> launchers = new ConcurrentHashMap<>();
+    private final Map<Node, Process> children = new ConcurrentHashMap<>();
     private volatile Function<Node, List<String>> extraOptions = _ -> List.of();
     private volatile boolean isCpuPlacementEnabled = true;
     private volatile Duration archiveStartTimeout = START_TIMEOUT;
@@ -137,6 +138,7 @@ public final class LocalCluster implements AutoCloseable {
                     .withOptions(build.jvmOptions())
                     .startProcess(node.listArguments(deployment), logFile, isDetached);
             processes.recordProcess(node, process.toHandle());
+            children.put(node, process);
         }
     }
 
@@ -224,12 +226,21 @@ public final class LocalCluster implements AutoCloseable {
             Path logFile = deployment.getLogFile(node.getName());
             try {
                 List<String> lines = Files.readAllLines(logFile);
-                throw new UserInputException(node.getName() + " has exited; " + logFile + " ends with:\n"
+                throw new UserInputException(node.getName() + " has exited" + describeExit(node) + "; " + logFile
+                        + " ends with:\n"
                         + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
             } catch (IOException exception) {
                 throw new UserInputException(node.getName() + " is not running", exception);
             }
         }
+    }
+
+    /** A signal leaves nothing in the log, so only the exit code, which is then 128 plus its number, shows it. */
+    private String describeExit(Node node) {
+        Process child = children.get(node);
+        return child != null && Waits.pollUntil(Duration.ofSeconds(1), () -> !child.isAlive())
+                ? " with exitCode=" + child.exitValue()
+                : "";
     }
 
     /** Sends SIGKILL, and waits for the process to end. */

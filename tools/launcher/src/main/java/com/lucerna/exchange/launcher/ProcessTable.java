@@ -1,8 +1,12 @@
 package com.lucerna.exchange.launcher;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lucerna.exchange.config.Deployment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,6 +15,9 @@ import java.util.Optional;
 
 /** The processes of a deployment on this machine, recorded in {@code run/} so that a later command finds them. */
 final class ProcessTable {
+    /** Twice the kernel's limit for one argument, such as the class path. */
+    private static final int MAX_COMMAND_LINE_BYTES = 256 << 10;
+
     private final Deployment deployment;
 
     ProcessTable(Deployment deployment) {
@@ -57,16 +64,29 @@ final class ProcessTable {
     private boolean servesOtherDeployment(long pid) {
         Path process = Path.of("/proc", Long.toString(pid));
         try {
-            List<String> arguments =
-                    List.of(Files.readString(process.resolve("cmdline")).split("\0", -1));
+            List<String> arguments = readArguments(process);
             int optionIndex = arguments.indexOf("--dir");
             return optionIndex >= 0
+                    && optionIndex + 1 < arguments.size()
                     && !Files.isSameFile(
                             process.resolve("cwd").resolve(arguments.get(optionIndex + 1)), deployment.directory());
         } catch (IOException exception) {
             // The process has exited, or its directory was renamed to this one.
             return false;
         }
+    }
+
+    /**
+     * Returns the complete arguments that one read yields. A starting server replaces its program several times, and a second
+     * read could then end early, and leave a prefix of the directory.
+     */
+    private static List<String> readArguments(Path process) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(MAX_COMMAND_LINE_BYTES);
+        try (FileChannel channel = FileChannel.open(process.resolve("cmdline"))) {
+            channel.read(buffer);
+        }
+        List<String> parts = List.of(UTF_8.decode(buffer.flip()).toString().split("\0", -1));
+        return parts.subList(0, parts.size() - 1);
     }
 
     /**

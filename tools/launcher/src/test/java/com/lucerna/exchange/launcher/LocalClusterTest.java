@@ -49,6 +49,20 @@ class LocalClusterTest {
     }
 
     @Test
+    void reportsTheSignalThatEndedAServerAtItsStart(@TempDir Path directory) {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        Node gateway = Node.ofGateway(0);
+        try (var cluster = new LocalCluster(deployment, /* isDetached= */ false)) {
+            cluster.startNode(gateway);
+            cluster.killNode(gateway);
+
+            assertThatThrownBy(() -> cluster.checkRunning(gateway))
+                    .hasMessageStartingWith("gateway-0 has exited with exitCode=137;");
+        }
+    }
+
+    @Test
     void restartsAStoppedGatewayBeforeOneThatAnswersSlowly(@TempDir Path directory) throws IOException {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 2, 1, 60_000));
