@@ -89,8 +89,7 @@ public final class OperatorNode {
                 runtime.getWaker(AgentRole.ENGINE),
                 runtime.metrics());
         reporter = new OperatorReporter(spec, runtime, consensus, engine, feed);
-        engine.setThreadCountSupplier(() ->
-                spec.settings().selectEngineThreadCount(reporter.getReport().role()));
+        engine.setThreadCount(spec.settings().engineThreadCount());
         var consensusAgent = new ConsensusAgent(consensus, runtime.metrics());
         consensusAgent.startListening(reporter::updateReport);
         feed.startListening();

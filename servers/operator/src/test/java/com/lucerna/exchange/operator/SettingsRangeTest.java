@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.operator.sequencer.Sequencer;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
-import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.storage.LogSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,20 +42,7 @@ class SettingsRangeTest {
     void refusesCountsThatExceedTheHeap(int slotCount, int hashCount, String name) {
         assertThatThrownBy(() -> new OperatorSettings(
                         slotCount, hashCount, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000,
-                        3000, 60_000, 250, 250, 0, 0))
+                        3000, 60_000, 250, 250, 0, 1))
                 .hasMessageContaining(name);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"LEADER, true", "FOLLOWER, true", "RECOVERING, false", "STANDBY, false"})
-    void onlyAnExplicitEngineThreadCountAppliesWhileServing(OperatorRole role, boolean isServing) {
-        OperatorSettings defaults = OperatorSettings.DEFAULT;
-        var explicit = new OperatorSettings(
-                8192, 1 << 16, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000, 3000, 60_000,
-                250, 250, 0, 6);
-
-        assertThat(defaults.selectEngineThreadCount(role))
-                .isEqualTo(isServing ? 1 : defaults.selectEngineThreadCount());
-        assertThat(explicit.selectEngineThreadCount(role)).isEqualTo(6);
     }
 }

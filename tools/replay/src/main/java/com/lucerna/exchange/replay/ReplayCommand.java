@@ -3,7 +3,6 @@ package com.lucerna.exchange.replay;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -52,9 +51,8 @@ public final class ReplayCommand extends OfflineCommand {
     @Option(
             names = "--threads",
             paramLabel = "COUNT",
-            description =
-                    "The threads that execute commands, from 1 to 16. Default: half of the processors, from 4 to 8, or else 1.")
-    private int threadCount = OperatorSettings.DEFAULT.selectEngineThreadCount();
+            description = "The threads that execute commands, from 1 to 16. Default: ${DEFAULT-VALUE}.")
+    private int threadCount = 1;
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {

@@ -36,7 +36,7 @@ final class ReplayPipeline implements AutoCloseable {
         pipeline.markSubmitted(slot);
         var engine =
                 new EngineAgent(pipeline, new FeedQueries(2), SystemNanoClock.INSTANCE, this::wakeOwner, new Metrics());
-        engine.setThreadCountSupplier(() -> threadCount);
+        engine.setThreadCount(threadCount);
         engineLoop.start(engine);
         hashLoop.start(hashStage);
     }

@@ -6,7 +6,6 @@ import com.lucerna.exchange.engine.WindowStatistics;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.feed.RequestCounter;
-import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -41,7 +40,7 @@ final class Replayer {
     private long digestDurationNs;
     private long verifiedEpoch;
     private int verifiedCount;
-    private int threadCount = OperatorSettings.DEFAULT.selectEngineThreadCount();
+    private int threadCount = 1;
 
     /**
      * The outcome of a replay.

@@ -64,8 +64,9 @@ final class CpuDemandTracker {
 
     CpuDemand updateDemand(Stage stage) {
         long nowNs = clock.nanoTime();
+        boolean beginsToServe = !hasCaughtUp && stage == Stage.SERVING;
         hasCaughtUp |= stage != Stage.CATCHING_UP;
-        if (stage == Stage.TAKING_OVER) {
+        if (beginsToServe || stage == Stage.TAKING_OVER) {
             settledNs = nowNs + SETTLING_NS;
         }
         if (stage == Stage.RETIRED) {

@@ -22,7 +22,6 @@ import com.lucerna.exchange.operator.ownership.OperatorKeys;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.settings.GatewaySet;
-import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
@@ -90,7 +89,7 @@ final class OperatorServer {
                 volumes.snapshotVolume(),
                 rulesVersion -> Engines.startRestore(OperatorNode.SIGNATURE_VERIFIER, rulesVersion),
                 Thread.ofPlatform().name("snapshot-preload").daemon()::start);
-        WarmUp.startCompilerWarmUp(preload.isPresent() && OperatorSettings.DEFAULT.selectEngineThreadCount() > 1);
+        WarmUp.startCompilerWarmUp();
         OperatorNode.SIGNATURE_VERIFIER.startThreads();
 
         LogSettings logSettings = host.loadLogSettings(

@@ -30,14 +30,8 @@ final class WarmUp {
     private WarmUp() {}
 
     /** Compiles the engine while the snapshot loads, so that the replay starts at full speed. */
-    static void startCompilerWarmUp(boolean includesWindows) {
-        startThread(() -> {
-            // This order leaves the branches for windows out of line in the order path, which live trading needs more.
-            Engines.warmUpCompiler();
-            if (includesWindows) {
-                Engines.warmUpWindows();
-            }
-        });
+    static void startCompilerWarmUp() {
+        startThread(Engines::warmUpCompiler);
     }
 
     /** Starts what the replay does not wait for. */

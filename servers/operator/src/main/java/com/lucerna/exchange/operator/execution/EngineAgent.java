@@ -13,7 +13,6 @@ import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
@@ -53,7 +52,7 @@ public final class EngineAgent implements Agent {
     private final Gauge parallelCommands;
     private @Nullable StateMachine machine;
     private volatile @Nullable Engine sharedEngine;
-    private IntSupplier threadCountSupplier = () -> 1;
+    private int threadCount = 1;
     private long executedIndex;
     private long nextGaugeUpdateNs;
     private boolean areGaugesStale;
@@ -75,9 +74,9 @@ public final class EngineAgent implements Agent {
         nextGaugeUpdateNs = clock.nanoTime();
     }
 
-    /** Sets the source of {@link Engine#setThreadCount} for each run of batches. It must precede the start of the agent. */
-    public void setThreadCountSupplier(IntSupplier supplier) {
-        threadCountSupplier = supplier;
+    /** See {@link Engine#setThreadCount}. It must precede the start of the agent. */
+    public void setThreadCount(int count) {
+        threadCount = count;
     }
 
     @Override
@@ -161,7 +160,6 @@ public final class EngineAgent implements Agent {
         }
         long startNs = clock.nanoTime();
         int startOffset = output.getLength();
-        current.getEngine().setThreadCount(threadCountSupplier.getAsInt());
         int batchCount = current.applyBatches(entryByDistance, runBytes - LogEntry.HEADER_BYTES, batches, output);
         if (batchCount == 0) {
             return 0;
@@ -261,6 +259,9 @@ public final class EngineAgent implements Agent {
     }
 
     private void replaceMachine(@Nullable StateMachine replacement) {
+        if (replacement != null) {
+            replacement.getEngine().setThreadCount(threadCount);
+        }
         sharedEngine = replacement == null ? null : replacement.getEngine();
         if (machine != null) {
             machine.close();

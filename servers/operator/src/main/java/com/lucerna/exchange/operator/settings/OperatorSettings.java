@@ -3,8 +3,6 @@ package com.lucerna.exchange.operator.settings;
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.protocol.sbe.OperatorRole;
-import com.lucerna.exchange.transport.Processors;
 
 /**
  * The tunable settings of an operator: the {@code [operator]} table of {@code settings.toml}.
@@ -24,7 +22,9 @@ import com.lucerna.exchange.transport.Processors;
  * @param handoffTimeoutMs the time from SEAL to ABORT, beyond its lag at SEAL, if the new cluster does not report
  * @param handoffMaxLagMs the highest lag of the new cluster at which the old one logs SEAL
  * @param maxStateBytes the memory of the engine's state at which new orders are refused; 0 derives it from the machine
- * @param engineThreadCount the threads that execute a long backlog; 0 derives it from the machine
+ * @param engineThreadCount the threads that execute a long backlog. Eight gain up to 1.75 times on synthetic mixes and idle CPUs, but
+ *     nothing on a recorded log, and their compilation delays a restart. Raise it only where {@code lucerna replay --threads} shows a
+ *     gain on the deployment's own log (journal/restarts.md)
  */
 public record OperatorSettings(
         int pipelineSlotCount,
@@ -48,7 +48,7 @@ public record OperatorSettings(
 
     public static final OperatorSettings DEFAULT = new OperatorSettings(
             8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000, 3000, 60_000, 250,
-            250, 0, 0);
+            250, 0, 1);
 
     /** The default timeouts with small buffers, for many operators in one process. */
     public static final OperatorSettings SMALL = new OperatorSettings(
@@ -70,26 +70,10 @@ public record OperatorSettings(
         checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);
         checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, MAX_HANDOFF_TIMEOUT_MS);
         checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
-        checkRange("engine_thread_count", engineThreadCount, 0, Engine.MAX_THREAD_COUNT);
+        checkRange("engine_thread_count", engineThreadCount, 1, Engine.MAX_THREAD_COUNT);
         if (maxStateBytes != 0) {
             checkRange("max_state_bytes", maxStateBytes, 1 << 20, 1L << 50);
         }
-    }
-
-    /** Returns {@link #engineThreadCount}, or for 0 half of the processors, from 4 to 8. Fewer threads are no faster than one. */
-    public int selectEngineThreadCount() {
-        return engineThreadCount != 0
-                ? engineThreadCount
-                : Processors.COUNT < 8 ? 1 : Math.min(8, Processors.COUNT / 2);
-    }
-
-    /**
-     * Returns the engine's threads in {@code role}. By default an operator that serves clients has one, because further workers
-     * would share the CPUs that polling threads leave, and each window waits for its slowest worker.
-     */
-    public int selectEngineThreadCount(OperatorRole role) {
-        boolean isServing = role == OperatorRole.LEADER || role == OperatorRole.FOLLOWER;
-        return engineThreadCount == 0 && isServing ? 1 : selectEngineThreadCount();
     }
 
     public OperatorSettings withMaxStateBytes(long byteCount) {

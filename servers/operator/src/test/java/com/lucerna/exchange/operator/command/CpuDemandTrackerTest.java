@@ -27,7 +27,10 @@ class CpuDemandTrackerTest {
     }
 
     @Test
-    void laterLagDoesNotStopPolling() {
+    void startNeedsThroughputUntilItHasSettledAndLaterLagDoesNot() {
+        clock.advance(SECONDS.toNanos(10));
+        assertThat(tracker.updateDemand(Stage.SERVING)).isEqualTo(CpuDemand.THROUGHPUT);
+        clock.advance(SECONDS.toNanos(3));
         assertThat(tracker.updateDemand(Stage.SERVING)).isEqualTo(CpuDemand.LATENCY);
         assertThat(tracker.updateDemand(Stage.CATCHING_UP)).isEqualTo(CpuDemand.LATENCY);
     }
