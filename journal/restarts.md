@@ -129,3 +129,53 @@ One run each, with CPU placement. **Every required figure is missed.**
 
 The first power loss was meant to follow a checkpoint, but that save had not ended, so both runs replayed over 40 s of log. The replayed log has 4.5 messages in an entry and spans both
 outages, and stale prices kept 56% of its commands out of parallel windows. In `catch-up.toml` both clusters and the load share the 32 CPUs.
+
+## Fourth round: the time line
+
+The benchmark machine has 32 virtual CPUs on 16 cores, which three operators share with four gateways and the load generator. I polled each operator's status ten times a
+second and each thread's CPU time twice. The memory was touched before each run. This is `restart.toml` on cf74ca9e, whose run had 2 to 4 CPUs of steal. Times are seconds from the launch.
+
+| Step | Roofline | First loss | Second loss | Limit |
+| --- | --- | --- | --- | --- |
+| Ports open: JVM, classes, keys, log scan, feed history | 2.4, for an operator alone | 5.5 | 5.5 | The main thread gets 0.2 to 0.3 CPUs |
+| Recovery with the witnesses | 0.1 more | 5.9 | 6.0 | |
+| Snapshot read, verified, decoded and linked, beside all that | 3.5, for an operator alone | 7.9 | 7.0 | CPU: 28 s in each operator, on about 14 CPUs for all three |
+| Election | | 7.8 | 6.9 | It overlaps the load |
+| Replay | 6 and 3 more, at the 2.0 million/s of a smaller state | 22.8 | 17.4 | 12 and 6 million messages, at 0.3 to 1.2 million/s |
+| `resume_s`, which also counts the kill before the launch | 0.1 more | 32.6 | 22.0 | Margin checks with stale prices, cold code, and polling threads that took the compilers' CPUs |
+
+- A start takes 13 s of CPU to load 16 million orders, 8 in C2, 2.4 in C1, 2 for the warm-up, 1.7 in the main thread and 0.6 for the keys. No method has a tenth of it.
+- Gateways and the load generator use 8 to 13 CPUs to refuse 200,000 messages a second. The gateways' profile is that of ordinary socket work.
+- No back-off matters: those of the gateways and the SDK end at 250 and 500 ms.
+- The first loss is meant to follow a checkpoint by 2 s. With that steal the save was late, so the operators replayed the previous epoch too.
+
+One run then had ten power losses, 16 s into epochs of 36 s, and switched the variant at each. Each replayed 3.3 million messages. A cell has two restarts, and steal was under 1.4 CPUs.
+
+| Variant | Loaded | From there to a leader | From there to `resume_s` | `resume_s` | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| Eight engine threads, as before | 6.4, 7.2 | 6.3, 6.3 | 7.6, 4.6 | 20.3, 18.1 | |
+| One thread, and no warm-up of windows | 6.4, 7.2 | 4.3, 4.3 | 5.0, 4.3 | 15.7, 15.8 | Chosen |
+| Also no polling on the host for 3 s after an operator begins to serve | 7.8, 7.1 | 5.2, 4.9 | 3.5, 3.2 | 16.5, 15.2 | Chosen. It acts only on the last step |
+| Also no warm-up of the engine | 7.0, 6.4 | 5.8, 5.4 | 3.2, 2.9 | 16.0, 14.7 | No clear gain: the replay compiles instead |
+| Instead, the heap and the classes are prepared after the load | 7.6, 6.9 | 12.4 with a missed checkpoint, 5.1 | 3.1, 2.8 | 23.1, 14.8 | No clear gain |
+
+Not built: a faster save, which would shorten the replay but lies in the order path's tail; a CPU claim for the engine thread, which gets 0.7 CPUs while the compilers run, and so could save about 1 s;
+and skipping the snapshot of an epoch that ends within the replay, which slows it by a fifth but would cost that checkpoint.
+
+### Catch-up
+
+The log of `catch-up.toml` has about 570 messages in an entry, and the state 4 million orders. Single runs, in millions of messages a second:
+
+| Replay | Rate |
+| --- | --- |
+| `lucerna replay` alone, on 1 and on 8 threads | 2.32, 2.28 |
+| The same on one thread, with an operator's JVM options | 2.16 |
+| Three of those at once | 2.01, 1.96, 1.98 |
+| A new cluster with one thread, beside 600,000 a second | 1.26 to 1.53 |
+| A new cluster with eight threads, beside 1 million offered and 0.77 accepted, with 4 CPUs of steal | 0.9 to 1.1 |
+
+**The engine thread is the only limit.** In the new cluster it ran for 0.9 to 1.0 of the time, the consensus thread for at most 0.4, and the hasher and the feed for 0.2 each. The leader's import
+was never ahead by more than 3,000 entries, but always kept the engine supplied. A save lowered the rate by about a tenth. I first blamed ZGC and the compiler options, which cost 7%. The remaining third goes to
+the busy machine, probably to the sibling threads of each core. So a new cluster on machines of its own can at best just reach twice 1 million a second.
+
+At 600,000 a second it began to replay 8 s after its launch, 19 s behind, and had caught up after 25 s. The handoff completed with a gap of 17 ms.
