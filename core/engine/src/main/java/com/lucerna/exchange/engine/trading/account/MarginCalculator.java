@@ -26,6 +26,9 @@ public final class MarginCalculator {
     /** Equity exceeds its lower bound by less than this, so below it the balance limit needs no exact check. */
     private static final long MAX_BOUND_ERROR = EngineLimits.BALANCE_LIMIT / 2;
 
+    /** Listing a market that is not live searches a tree, which takes about as long as reading this many positions. */
+    private static final int POSITIONS_PER_LISTED_MARKET = 8;
+
     // The results of the last call of evaluateAccount.
     public long equity;
     public long maintenanceMargin;
@@ -63,7 +66,7 @@ public final class MarginCalculator {
         long notional = 0;
         for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
             long position = accounts.getNonzeroPosition(account, rank);
-            Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
+            Market market = getMarket(position);
             notional += market.getNotional(Math.abs(PositionRecord.LOTS.get(position)), market.getMarkTicks());
         }
         return notional;
@@ -73,7 +76,7 @@ public final class MarginCalculator {
         long payment = 0;
         for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
             long position = accounts.getNonzeroPosition(account, rank);
-            payment += markets.getMarket(PositionRecord.MARKET_ID.get(position)).computeFundingPayment(position);
+            payment += getMarket(position).computeFundingPayment(position);
         }
         return payment;
     }
@@ -311,10 +314,9 @@ public final class MarginCalculator {
     /** Returns by how much the account's live positions are worth more at the mark, which traders can steer, than at the index. */
     public long computeBasisGain(long account) {
         long gain = 0;
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
-            gain += computeBasisGain(markets.getMarket(marketId), PositionRecord.LOTS.get(position));
+        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
+            long position = accounts.getNonzeroPosition(account, rank);
+            gain += computeBasisGain(getMarket(position), PositionRecord.LOTS.get(position));
         }
         return gain;
     }
@@ -325,12 +327,13 @@ public final class MarginCalculator {
                 : 0;
     }
 
-    /** Returns the notional of the account's positions in markets that are not live. It visits the shorter of the two lists. */
+    /** Returns the notional of the account's positions in markets that are not live. It visits the cheaper of the two lists. */
     public long computeNonLiveNotional(long account) {
         long notional = 0;
         int positionCount = AccountRecord.POSITION_COUNT.get(account);
-        int marketCount = markets.listNonLiveMarkets(state.getSteadyMs(), nonLiveMarketIds, positionCount);
-        if (marketCount < positionCount) {
+        int maxMarketCount = positionCount / POSITIONS_PER_LISTED_MARKET;
+        int marketCount = markets.listNonLiveMarkets(state.getSteadyMs(), nonLiveMarketIds, maxMarketCount);
+        if (marketCount < maxMarketCount) {
             for (int i = 0; i < marketCount; i++) {
                 long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), nonLiveMarketIds[i]);
                 notional +=
@@ -338,11 +341,10 @@ public final class MarginCalculator {
             }
             return notional;
         }
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            Market market = markets.getMarket(marketId);
+        for (int rank = 0; rank < positionCount; rank++) {
+            long position = accounts.getNonzeroPosition(account, rank);
+            Market market = getMarket(position);
             if (!market.isLive(state.getSteadyMs())) {
-                long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
                 notional += computeCollateral(market, PositionRecord.LOTS.get(position));
             }
         }
@@ -362,10 +364,9 @@ public final class MarginCalculator {
 
     private long computeCollateral(long account) {
         long collateral = 0;
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
-            collateral += computeCollateral(markets.getMarket(marketId), PositionRecord.LOTS.get(position));
+        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
+            long position = accounts.getNonzeroPosition(account, rank);
+            collateral += computeCollateral(getMarket(position), PositionRecord.LOTS.get(position));
         }
         return collateral;
     }
@@ -375,6 +376,10 @@ public final class MarginCalculator {
         return market.isLive(state.getSteadyMs())
                 ? market.computeMaintenanceMargin(lots, market.getMarkTicks())
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());
+    }
+
+    private Market getMarket(long position) {
+        return markets.getMarket(PositionRecord.MARKET_ID.get(position));
     }
 
     private long getMinEquity(long account) {
