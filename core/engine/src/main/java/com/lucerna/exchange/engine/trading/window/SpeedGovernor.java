@@ -3,11 +3,10 @@ package com.lucerna.exchange.engine.trading.window;
 /**
  * Allows windows while they save time. They lose time when one market or the ordered accounts dominate, or when a worker lacks a
  * CPU. A credit holds their recent savings over serial execution, and only a small share of the serial time renews a spent one.
+ * It starts spent, so the total time exceeds that of serial execution by at most that share and the loss of one window.
  */
 final class SpeedGovernor {
-    /** Pays for the first windows, which may run while their code is compiled. */
-    private static final long INITIAL_CREDIT_NS = 400_000_000;
-    /** The most that windows can lose in a row after that. */
+    /** The most that windows can lose in a row. */
     private static final long MAX_CREDIT_NS = 20_000_000;
     /** A spent credit must reach this, which pays for the windows that bring the workers' caches up to date. */
     private static final long RESUME_CREDIT_NS = 4_000_000;
@@ -20,8 +19,8 @@ final class SpeedGovernor {
 
     private static final int KIB = 1_024;
 
-    private long creditNs = INITIAL_CREDIT_NS;
-    private boolean isSuspended;
+    private long creditNs;
+    private boolean isSuspended = true;
     private long periodBytes = 8 * SAMPLE_BYTES;
     private long bytesUntilSample;
     private long sampledBytes;
@@ -52,8 +51,7 @@ final class SpeedGovernor {
     /** {@code inputBytes} is 0 for an attempt that led to no window. */
     void recordWindow(long inputBytes, long elapsedNs) {
         long savedNs = inputBytes * serialNsPerKib / KIB - elapsedNs;
-        // The initial credit also ends as windows run.
-        creditNs = Math.min(creditNs + savedNs, Math.max(MAX_CREDIT_NS, creditNs - elapsedNs / 4));
+        creditNs = Math.min(creditNs + savedNs, MAX_CREDIT_NS);
         bytesUntilSample -= inputBytes;
         isSuspended = creditNs < 0;
     }

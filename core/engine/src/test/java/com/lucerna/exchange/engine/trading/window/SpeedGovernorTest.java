@@ -19,11 +19,20 @@ final class SpeedGovernorTest {
         assertThat(computeTimeRatio(0.5)).isLessThan(0.52);
     }
 
-    /** Returns the time over that of serial execution, if a window takes {@code windowRatio} of it. */
+    @Test
+    void slowWindowsCostLittleInAShortBacklog() {
+        assertThat(computeTimeRatio(3, RUN_COUNT / 100)).isLessThan(1.02);
+    }
+
     private double computeTimeRatio(double windowRatio) {
+        return computeTimeRatio(windowRatio, RUN_COUNT);
+    }
+
+    /** Returns the time over that of serial execution, if a window takes {@code windowRatio} of it. */
+    private double computeTimeRatio(double windowRatio, int runCount) {
         long windowNs = Math.round(SERIAL_RUN_NS * windowRatio);
         long totalNs = 0;
-        for (int i = 0; i < RUN_COUNT; i++) {
+        for (int i = 0; i < runCount; i++) {
             if (governor.allowsWindow()) {
                 governor.recordWindow(RUN_BYTES, windowNs);
                 totalNs += windowNs;
@@ -32,6 +41,6 @@ final class SpeedGovernorTest {
                 totalNs += SERIAL_RUN_NS;
             }
         }
-        return (double) totalNs / (SERIAL_RUN_NS * RUN_COUNT);
+        return (double) totalNs / (SERIAL_RUN_NS * runCount);
     }
 }
