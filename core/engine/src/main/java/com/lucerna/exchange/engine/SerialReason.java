@@ -12,7 +12,7 @@ public enum SerialReason {
     EARLIER_RULES,
     /** A risk scan, a gain hold, a trigger or a removal was pending. */
     PENDING_WORK,
-    /** A market was not live, or the grace period after an outage was running. */
+    /** A market was not live, a mark was from before an outage, or its grace period began or ended. */
     STALE_PRICES,
     /** A timer, an expiry or funding was due, or the clocks stepped. */
     DEADLINE,

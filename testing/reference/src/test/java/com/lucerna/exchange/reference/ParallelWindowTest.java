@@ -62,6 +62,32 @@ final class ParallelWindowTest {
         assertThat(parallelCount - orderedCount).isGreaterThan(seedCount * 1_000);
     }
 
+    /** A batch takes 28 ms on average, and a grace period 30 s. So the last batches span its end. */
+    @Test
+    void windowsRunDuringTheGracePeriodAfterAnOutage() {
+        long parallelCount = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+            try (var checker =
+                    new WindowChecker(new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER), seed, 150)) {
+                var history = new WindowHistory(seed, checker, /* hasControls= */ seed % 4 == 0);
+                history.runBatches(100);
+                history.causeOutage();
+                checker.checkBatches();
+                parallelCount -= checker.sumStatistics(WindowStatistics::getParallelCount);
+                history.continueBatches(100);
+                checker.checkBatches();
+                parallelCount += checker.sumStatistics(WindowStatistics::getParallelCount);
+                history.waitWithoutOutage(25_000);
+                history.continueBatches(150);
+                checker.checkBatches();
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed=" + seed + " failed", failure);
+            }
+        }
+
+        assertThat(parallelCount).isGreaterThan(SEED_COUNT * 100);
+    }
+
     /** These have every kind of input, malformed bytes, clock steps, outages and changes of the rules version. */
     @Test
     void generalHistoriesMatchTheReference() {

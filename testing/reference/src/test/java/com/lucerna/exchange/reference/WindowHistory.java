@@ -87,6 +87,22 @@ final class WindowHistory {
 
     void runBatches(int batchCount) {
         setUpExchange();
+        continueBatches(batchCount);
+    }
+
+    /** Starts a grace period. The marks are outdated for the first batches, and then move by up to 3%. */
+    void causeOutage() {
+        driver.advanceTime(6_000);
+        continueBatches(10);
+        marksTicks.replaceAll((_, markTicks) -> markTicks + draws.drawInt(-30, 30));
+        driver.sendCommand(FIRST_ACCOUNT_ID, Commands.encodePriceReport(marksTicks));
+    }
+
+    void waitWithoutOutage(long durationMs) {
+        driver.advanceTimeWithoutOutage(durationMs);
+    }
+
+    void continueBatches(int batchCount) {
         for (int index = 0; index < batchCount; index++) {
             driver.setTimeMs(driver.getTimeMs() + draws.pickOne(0, 0, 1, 5, 40, 120));
             List<EncodedMessage> inputs = new ArrayList<>();

@@ -82,6 +82,12 @@ public final class OutagePrices {
                 && hasOutdatedMarket(state, market -> market.hasOpenInterest() || awaitsReport(state, market));
     }
 
+    /** Returns false only if no mark is outdated, and none can become so before the next outage. */
+    public static boolean mayHaveOutdatedMarks(ExchangeState state) {
+        return isProtectionActive(state)
+                && (state.getSteadyMs() <= getOutageEndMs(state) || hasOutdatedMarket(state, _ -> true));
+    }
+
     private static boolean awaitsReport(ExchangeState state, Market market) {
         return (market.hasOpenInterest() || market.hasUntriggeredOrders())
                 && (market.hasMode(MarketMode.OPEN) || defersFreeze(state, market));

@@ -6,7 +6,7 @@ import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
-import com.lucerna.exchange.engine.state.OutageGrace;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.BatchSteps;
 import com.lucerna.exchange.engine.trading.order.StepBudget;
@@ -49,7 +49,10 @@ final class WindowScanner {
                 || serialSteps.hasPendingWork()) {
             return SerialReason.PENDING_WORK;
         }
-        if (OutageGrace.isActive(state) || !state.markets.areAllLive(state.getSteadyMs())) {
+        // Once all marks are current, the grace period affects only price reports and the scan. An account that it
+        // spares
+        // keeps a hold active.
+        if (OutagePrices.mayHaveOutdatedMarks(state) || !state.markets.areAllLive(state.getSteadyMs())) {
             return SerialReason.STALE_PRICES;
         }
         // A due stop that may have expired is withheld, which is no pending work. It fires if the latest time goes
@@ -143,7 +146,8 @@ final class WindowScanner {
     }
 
     private @Nullable SerialReason checkClocks(ExchangeState view) {
-        if (OutageGrace.isActive(view) || !state.markets.areAllLive(view.getSteadyMs())) {
+        if (GlobalRecord.GRACE_END_TIME_MS.get(view.global) != GlobalRecord.GRACE_END_TIME_MS.get(state.global)
+                || !state.markets.areAllLive(view.getSteadyMs())) {
             return SerialReason.STALE_PRICES;
         }
         long latestMs = RuleClocks.getLatestMs(view.global);
