@@ -90,3 +90,13 @@ No other server restarted, and no promise was violated. The longest gap was 132 
 | The audit's `lose_site` at 1,000 requests a second, in a run that was cut short | The next checkpoint after 1.5, 0.4, 2.1 s. The cause of the earlier 7.6 and 7.8 s is not established |
 
 The changes to `BundleTest`, `UpgradeChecksTest` and the fixtures change only their setup, and loosen no assertion. Confirmations still use the unauthenticated status port.
+
+## The first checkpoint after a site loss
+
+The times of 7.6 and 7.8 s did not recur. `bin/audit --scenario lose_site --site-rtt-ms 2 --operators 5 --seed 8102` ran twice on 39697c21, at a load average of 200 to 310.
+
+- With the scheduler's default share for all 14 processes together, the one loss took 4.8 s: 1.4 to elect the registry's leader, 1.8 until the three surviving operators had confirmed its journal, and 1.6 more to register a
+  checkpoint. A JVM then needed about a minute to start, and the run failed P8, because the restarted replica was not ready within 120 s.
+- With about nine times that share, six losses took 3.6, 2.2, 1.2, 2.0, 1.1 and 1.4 s, and no promise was violated.
+
+So those three steps run in series, and each grows when CPUs are scarce. That probably explains the earlier figures, and nothing was changed.
