@@ -36,7 +36,7 @@
   </types>
 
   <!-- accountId -1 is the session's account; another needs the admin scope. Both times are inclusive. A marketId, fromId,
-       orderId, clientOrderId or kindMask of 0 selects all; kindMask has bit n for the LedgerKind or FillKind n. A page has at
+       orderId, clientOrderId or kindMask of 0 selects all; kindMask has bit n for the LedgerKind, FillKind or TriggerKind n. A page has at
        most 1,000 rows. The cursor is 0 for the first page, and then that of the last reply. -->
   <sbe:message name="HistoryQuery" id="230" sinceVersion="2">
     <field name="kind" id="1" type="HistoryKind"/>

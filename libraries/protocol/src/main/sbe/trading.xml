@@ -679,6 +679,12 @@
     <field name="maxCount" id="2" type="uint16"/>
     <data name="cursor" id="3" type="Bytes"/>
   </sbe:message>
+  <!-- An OrdersQuery for only the orders with a trigger, fired or not. -->
+  <sbe:message name="StopsQuery" id="98" sinceVersion="4">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="maxCount" id="2" type="uint16"/>
+    <data name="cursor" id="3" type="Bytes"/>
+  </sbe:message>
   <!-- Answered by an OrdersReply with at most one order. -->
   <sbe:message name="OrderQuery" id="72">
     <field name="orderId" id="1" type="int64"/>

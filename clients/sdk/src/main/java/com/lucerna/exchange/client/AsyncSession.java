@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -151,17 +152,25 @@ public final class AsyncSession {
 
     /** As {@link #readOpenOrders(int)}, but reads no further page once it has more than {@code maxCount} orders. */
     public CompletableFuture<List<OrderState>> readOpenOrders(int marketId, int maxCount) {
-        return readOrderPages(marketId, maxCount, new byte[0], new ArrayList<>());
+        return readOrderPages(
+                cursor -> Queries.encodeOrdersQuery(marketId, Queries.MAX_PAGE_SIZE, cursor),
+                maxCount,
+                new byte[0],
+                new ArrayList<>());
+    }
+
+    /** As {@link #readOpenOrders(int, int)}, for the orders with a trigger. It is {@code MALFORMED} before rules version 5. */
+    public CompletableFuture<List<OrderState>> readOpenStops(int marketId, int maxCount) {
+        return readOrderPages(
+                cursor -> Queries.encodeStopsQuery(marketId, cursor), maxCount, new byte[0], new ArrayList<>());
     }
 
     private CompletableFuture<List<OrderState>> readOrderPages(
-            int marketId, int maxCount, byte[] cursor, List<OrderState> orders) {
-        return read(
-                        Queries.encodeOrdersQuery(marketId, Queries.MAX_PAGE_SIZE, cursor),
-                        (buffer, offset) -> OrderState.decodePage(buffer, offset, orders))
+            UnaryOperator<byte[]> queryEncoder, int maxCount, byte[] cursor, List<OrderState> orders) {
+        return read(queryEncoder.apply(cursor), (buffer, offset) -> OrderState.decodePage(buffer, offset, orders))
                 .thenCompose(nextCursor -> nextCursor.length == 0 || orders.size() > maxCount
                         ? CompletableFuture.completedFuture(orders)
-                        : readOrderPages(marketId, maxCount, nextCursor, orders));
+                        : readOrderPages(queryEncoder, maxCount, nextCursor, orders));
     }
 
     /** Reads the order {@code orderId}, or if that is 0, the one with {@code clientOrderId}. */

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.PublicKeyQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.StopsQueryEncoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.agrona.ExpandableArrayBuffer;
@@ -44,6 +45,12 @@ public final class Queries {
                 query -> query.marketId(checkMarketId(marketId))
                         .maxCount(checkUint16("maxCount", maxCount))
                         .putCursor(cursor, 0, cursor.length));
+    }
+
+    public static byte[] encodeStopsQuery(int marketId, byte[] cursor) {
+        return encodeQuery(
+                new StopsQueryEncoder(),
+                query -> query.marketId(checkMarketId(marketId)).putCursor(cursor, 0, cursor.length));
     }
 
     public static byte[] encodeOrderQuery(long orderId, String clientOrderId) {

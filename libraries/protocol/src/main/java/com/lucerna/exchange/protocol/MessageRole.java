@@ -13,8 +13,8 @@ public enum MessageRole {
     private static final int LAST_EXTRA_COMMAND_ID = 49;
     private static final int FIRST_LATER_COMMAND_ID = 65;
     private static final int LAST_LATER_COMMAND_ID = 69;
-    private static final int FIRST_ADMIN_QUERY_ID = 96;
-    private static final int LAST_ADMIN_QUERY_ID = 99;
+    private static final int FIRST_LATER_QUERY_ID = 96;
+    private static final int LAST_LATER_QUERY_ID = 99;
 
     private final int firstTemplateId;
     private final int lastTemplateId;
@@ -28,6 +28,6 @@ public enum MessageRole {
         return (templateId >= firstTemplateId && templateId <= lastTemplateId)
                 || (this == COMMAND && templateId >= FIRST_EXTRA_COMMAND_ID && templateId <= LAST_EXTRA_COMMAND_ID)
                 || (this == COMMAND && templateId >= FIRST_LATER_COMMAND_ID && templateId <= LAST_LATER_COMMAND_ID)
-                || (this == QUERY && templateId >= FIRST_ADMIN_QUERY_ID && templateId <= LAST_ADMIN_QUERY_ID);
+                || (this == QUERY && templateId >= FIRST_LATER_QUERY_ID && templateId <= LAST_LATER_QUERY_ID);
     }
 }

@@ -34,6 +34,7 @@ import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.protocol.sbe.StopsQueryDecoder;
 import com.lucerna.exchange.transport.Network;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -182,7 +183,7 @@ final class ReadService {
             case AccountsQueryDecoder.TEMPLATE_ID, DepthQueryDecoder.TEMPLATE_ID, BookQueryDecoder.TEMPLATE_ID -> true;
             case MarketsQueryDecoder.TEMPLATE_ID ->
                 Messages.wrapDecoder(new MarketsQueryDecoder(), query, 0).marketId() == 0;
-            case OrdersQueryDecoder.TEMPLATE_ID -> {
+            case OrdersQueryDecoder.TEMPLATE_ID, StopsQueryDecoder.TEMPLATE_ID -> {
                 int maxCount =
                         Messages.wrapDecoder(new OrdersQueryDecoder(), query, 0).maxCount();
                 yield maxCount == 0 || maxCount > MAX_LEADER_PAGE_SIZE;
@@ -220,6 +221,7 @@ final class ReadService {
                 || templateId == OwnerQueryDecoder.TEMPLATE_ID
                 || templateId == KeyQueryDecoder.TEMPLATE_ID
                 || templateId == OrdersQueryDecoder.TEMPLATE_ID
+                || templateId == StopsQueryDecoder.TEMPLATE_ID
                 || templateId == OrderQueryDecoder.TEMPLATE_ID
                 || templateId == QuoteGroupQueryDecoder.TEMPLATE_ID;
     }

@@ -378,6 +378,10 @@ final class HistoryIndexTest {
             checkFills(history, accountId, fills);
             checkOrders(history, accountId);
             checkOrderUpdates(history, accountId);
+            assertThat(history.readRows(accountId, HistoryQuery.ORDERS.withTrigger()))
+                    .isEqualTo(history.readRows(accountId, HistoryQuery.ORDERS).stream()
+                            .filter(order -> order.triggerPriceTicks() != 0)
+                            .toList());
             checkLedger(history, accountId);
             fills.forEach(
                     fill -> expectedParties.add(List.of(fill.tradeId(), (long) accountId, fill.orderId(), fill.fee())));

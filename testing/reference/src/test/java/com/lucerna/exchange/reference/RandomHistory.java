@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
@@ -159,6 +160,7 @@ final class RandomHistory {
                 traders.forEach(
                         trader -> executor.answerQuery(trader.accountId, Queries.encodeOrders(0, 20, new byte[0])));
             }
+            readStops(traders.get(index % traders.size()).accountId);
             if (hasMargins) {
                 executor.answerQuery(draws.pickElement(traders).accountId, Queries.ACCOUNT);
             }
@@ -599,5 +601,19 @@ final class RandomHistory {
                         .putLong(draws.distortValue(event.orderId()))
                         .array())
                 .orElse(new byte[0]);
+    }
+
+    /** Small pages exercise the cursor. The executor compares the replies of its engines. */
+    private void readStops(int accountId) {
+        byte[] cursor = new byte[0];
+        while (executor.answerQuery(accountId, Queries.encodeStops(0, 3, cursor))
+                        .createDecoder()
+                instanceof OrdersReplyDecoder page) {
+            page.orders().forEach(OrdersReplyDecoder.OrdersDecoder::skipClientOrderId);
+            cursor = new byte[page.cursorLength()];
+            if (page.getCursor(cursor, 0, cursor.length) == 0) {
+                return;
+            }
+        }
     }
 }

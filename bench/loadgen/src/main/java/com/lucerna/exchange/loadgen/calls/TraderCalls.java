@@ -64,6 +64,14 @@ final class TraderCalls {
                     client,
                     "cancel sparing stops",
                     _ -> new Commands().cancelAllOrdersSparingStops(0, SideFilter.BOTH));
+            timeCommand(
+                    client,
+                    "trading state",
+                    index -> new Commands()
+                            .setTradingState(
+                                    RiskLevel.OWNER,
+                                    TRADER_ID,
+                                    index % 2 == 0 ? TradingState.BLOCKED : TradingState.ACTIVE));
         }
     }
 
@@ -122,15 +130,6 @@ final class TraderCalls {
                 _ -> checkResult(client.execute(new Commands().deleteKey((int)
                         client.execute(new Commands().createKey(subAccountId, Set.of(Scope.READ)))
                                 .value()))));
-        timeCommand(
-                client,
-                "trading state",
-                index -> new Commands()
-                        .setTradingState(
-                                RiskLevel.OWNER,
-                                TRADER_ID,
-                                index % 2 == 0 ? TradingState.REDUCE_ONLY : TradingState.ACTIVE));
-        checkResult(client.execute(new Commands().setTradingState(RiskLevel.OWNER, TRADER_ID, TradingState.ACTIVE)));
         timeCommand(
                 client,
                 "risk limits",

@@ -20,6 +20,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryRefusalReason;
 import com.lucerna.exchange.protocol.sbe.HistoryRefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -127,6 +128,12 @@ public final class HistoryQuery<T> {
     public HistoryQuery<T> withFillKinds(Set<FillKind> kinds) {
         return copyWith(query -> query.kindMask(
                 kinds.stream().mapToInt(kind -> 1 << kind.value()).sum()));
+    }
+
+    /** Selects the orders with a trigger. */
+    public HistoryQuery<T> withTrigger() {
+        return copyWith(query ->
+                query.kindMask(1 << TriggerKind.MARK_AT_OR_ABOVE.value() | 1 << TriggerKind.MARK_AT_OR_BELOW.value()));
     }
 
     public HistoryQuery<T> withNewestFirst() {

@@ -75,9 +75,18 @@ public final class StopSides {
     /** Returns the side's first stop above {@code orderId} for which {@link #isSpared} holds, or no record. */
     long findSparedOrderAfter(long stops, long orderId) {
         long firstSparedId = StopSideRecord.FIRST_SPARED_ID.get(stops);
-        long key = StopSideRecord.KEY.get(stops);
-        long node =
-                firstSparedId == 0 ? NO_RECORD : ordersBySide.findHigherNode(key, Math.max(orderId, firstSparedId - 1));
+        return firstSparedId == 0
+                ? NO_RECORD
+                : findOrderAfter(StopSideRecord.KEY.get(stops), Math.max(orderId, firstSparedId - 1));
+    }
+
+    /** Returns the side's first stop above {@code orderId}, voided or not, or no record. */
+    public long findStopAfter(long position, int side, long orderId) {
+        return findOrderAfter(computeKey(position, side), orderId);
+    }
+
+    private long findOrderAfter(long key, long orderId) {
+        long node = ordersBySide.findHigherNode(key, orderId);
         return node != NO_RECORD && SortedIndex.getMajor(node) == key
                 ? knownOrders.table.getRecord(SortedIndex.getValue(node))
                 : NO_RECORD;

@@ -99,6 +99,9 @@ final class OrderReader {
 
     private void addOrder(Row row) {
         OrderEventDecoder event = decodeEvent(row);
+        if (!filter.hasKind(event.triggerKindRaw())) {
+            return;
+        }
         long createTimeMs = OrderTimes.findCreateTimeMs(row.number())
                 .or(() -> view.findNearestRow(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, event.orderId(), 0), true)
                         .map(Row::number))

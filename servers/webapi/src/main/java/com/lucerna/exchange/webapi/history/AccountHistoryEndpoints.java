@@ -88,7 +88,7 @@ public final class AccountHistoryEndpoints {
 
     private CompletableFuture<JsonNode> listAlgoOrders(WebAccount account, Parameters parameters) {
         var listing = HistoryCall.Listing.createMarketListing(
-                HistoryQuery.ORDERS,
+                HistoryQuery.ORDERS.withTrigger(),
                 "algoId",
                 500,
                 OrderState::createTimeMs,

@@ -45,6 +45,7 @@ public final class AlgoOrderEndpoints {
         return orders.listOrders(
                 account,
                 parameters,
+                OpenOrderLists::readStops,
                 order -> isUntriggered(order) && (algoId == 0 || order.orderId() == algoId),
                 OrderFormat::formatAlgoOrder);
     }
@@ -95,7 +96,7 @@ public final class AlgoOrderEndpoints {
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
         var scope = new Parameters(Map.of("symbol", parameters.getText("symbol")));
         return ticket.waitForEarlierResults()
-                .thenCompose(_ -> account.limitLists(() -> orders.readOpenOrders(account, scope)))
+                .thenCompose(_ -> account.limitLists(() -> orders.readStops(account, scope)))
                 .thenCompose(open -> ticket.submitInOrder(() -> Futures.collectAll(open.stream()
                         .filter(AlgoOrderEndpoints::isUntriggered)
                         .map(order -> tryCancel(account, order))

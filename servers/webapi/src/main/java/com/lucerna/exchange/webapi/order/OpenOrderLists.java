@@ -1,6 +1,9 @@
 package com.lucerna.exchange.webapi.order;
 
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.util.List;
@@ -24,18 +27,37 @@ final class OpenOrderLists {
     /** Added to on the sessions' thread, and removed from on any. */
     private final Set<Integer> keyIdsWithLongList = ConcurrentHashMap.newKeySet();
 
-    /** Passes the open orders of a market, or of all for {@code marketId} 0, to {@code handler}. */
+    /** Reads the orders of a market, or of all for {@code marketId} 0, until it has more than {@code maxCount}. */
+    interface OrderReader {
+        CompletableFuture<List<OrderState>> readOrders(AsyncSession session, int marketId, int maxCount);
+    }
+
+    /** Reads at least the orders with a trigger. Rules before version 5 list them only with all others. */
+    static CompletableFuture<List<OrderState>> readStops(AsyncSession session, int marketId, int maxCount) {
+        return session.readOpenStops(marketId, maxCount)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof ExchangeException.QueryRejected rejected
+                                && rejected.getCode() == ResultCode.MALFORMED
+                        ? session.readOpenOrders(marketId, maxCount)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Passes the orders of {@code reader} to {@code handler}. */
     <T> CompletableFuture<T> readOrders(
-            WebAccount account, int marketId, Function<List<OrderState>, CompletableFuture<T>> handler) {
-        return account.session
-                .readOpenOrders(marketId, MAX_SHORT_LIST_LENGTH)
+            WebAccount account,
+            OrderReader reader,
+            int marketId,
+            Function<List<OrderState>, CompletableFuture<T>> handler) {
+        return reader.readOrders(account.session, marketId, MAX_SHORT_LIST_LENGTH)
                 .thenCompose(orders -> orders.size() <= MAX_SHORT_LIST_LENGTH
                         ? handler.apply(orders)
-                        : readLongList(account, marketId, handler));
+                        : readLongList(account, reader, marketId, handler));
     }
 
     private <T> CompletableFuture<T> readLongList(
-            WebAccount account, int marketId, Function<List<OrderState>, CompletableFuture<T>> handler) {
+            WebAccount account,
+            OrderReader reader,
+            int marketId,
+            Function<List<OrderState>, CompletableFuture<T>> handler) {
         if (keyIdsWithLongList.size() == MAX_LONG_LIST_COUNT || !keyIdsWithLongList.add(account.keyId)) {
             throw new ApiException(
                     ApiException.REFUSED,
@@ -44,7 +66,7 @@ final class OpenOrderLists {
                             + " in all. Repeat the call.");
         }
         return CompletableFuture.allOf()
-                .thenCompose(_ -> account.session.readOpenOrders(marketId, MAX_LIST_LENGTH))
+                .thenCompose(_ -> reader.readOrders(account.session, marketId, MAX_LIST_LENGTH))
                 .thenApply(OpenOrderLists::checkListLength)
                 .thenCompose(handler)
                 .whenComplete((_, _) -> keyIdsWithLongList.remove(account.keyId));

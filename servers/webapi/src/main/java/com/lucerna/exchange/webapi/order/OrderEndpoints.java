@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.order;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
@@ -302,17 +303,19 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> listOpenOrders(WebAccount account, Parameters parameters) {
-        return listOrders(account, parameters, _ -> true, OrderFormat::formatOrder);
+        return listOrders(account, parameters, AsyncSession::readOpenOrders, _ -> true, OrderFormat::formatOrder);
     }
 
     /** The list may be long, so it is formatted on another thread. */
     CompletableFuture<JsonNode> listOrders(
             WebAccount account,
             Parameters parameters,
+            OpenOrderLists.OrderReader reader,
             Predicate<OrderState> filter,
             BiFunction<OrderState, Market, JsonNode> formatter) {
         return account.limitLists(() -> openOrderLists.readOrders(
                 account,
+                reader,
                 getMarketId(parameters),
                 orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
                         .thenCompose(_ -> {
@@ -324,8 +327,9 @@ public final class OrderEndpoints {
                         })));
     }
 
-    CompletableFuture<List<OrderState>> readOpenOrders(WebAccount account, Parameters parameters) {
-        return openOrderLists.readOrders(account, getMarketId(parameters), CompletableFuture::completedFuture);
+    CompletableFuture<List<OrderState>> readStops(WebAccount account, Parameters parameters) {
+        return openOrderLists.readOrders(
+                account, OpenOrderLists::readStops, getMarketId(parameters), CompletableFuture::completedFuture);
     }
 
     int getMarketId(Parameters parameters) {

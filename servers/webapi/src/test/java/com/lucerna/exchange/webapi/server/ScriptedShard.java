@@ -39,6 +39,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.StopsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
@@ -340,6 +341,9 @@ final class ScriptedShard implements LinkListener {
                         wrapDecoder(new DepthQueryDecoder(), frame, offset).marketId());
             case OrderQueryDecoder.TEMPLATE_ID, OrdersQueryDecoder.TEMPLATE_ID ->
                 orders.answerQuery(frame, offset, replyWriter);
+            // As under rules version 4.
+            case StopsQueryDecoder.TEMPLATE_ID ->
+                replyWriter.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED);
             case AccountQueryDecoder.TEMPLATE_ID -> {
                 AccountReplyEncoder account =
                         replyWriter.begin(new AccountReplyEncoder()).sequence(sequence);

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.StopsQueryEncoder;
 
 /** Encodes queries. */
 public final class Queries {
@@ -25,6 +26,12 @@ public final class Queries {
     public static EncodedMessage encodeOrders(int marketId, int maxCount, byte[] cursor) {
         return EncodedMessage.encodeMessage(
                 new OrdersQueryEncoder(),
+                query -> query.marketId(marketId).maxCount(maxCount).putCursor(cursor, 0, cursor.length));
+    }
+
+    public static EncodedMessage encodeStops(int marketId, int maxCount, byte[] cursor) {
+        return EncodedMessage.encodeMessage(
+                new StopsQueryEncoder(),
                 query -> query.marketId(marketId).maxCount(maxCount).putCursor(cursor, 0, cursor.length));
     }
 

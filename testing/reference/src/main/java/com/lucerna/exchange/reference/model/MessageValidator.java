@@ -66,6 +66,7 @@ import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
+import com.lucerna.exchange.protocol.sbe.StopsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
@@ -124,6 +125,7 @@ final class MessageValidator {
                 || decoder instanceof SetQuoteProtectionDecoder
                 || decoder instanceof ResetQuoteProtectionDecoder
                 || decoder instanceof QuoteGroupQueryDecoder
+                || decoder instanceof StopsQueryDecoder
                 || decoder instanceof SetDisconnectScopeDecoder
                 || decoder instanceof MassCancelSparingStopsDecoder
                 || decoder instanceof SetDeadManSwitchSparingStopsDecoder
@@ -202,8 +204,11 @@ final class MessageValidator {
                     TransferDecoder _,
                     WithdrawOnceDecoder _,
                     OrderQueryDecoder _ -> 1 + Byte.toUnsignedInt(buffer.getByte(offset));
-            case AdministerDecoder _, RequestsInputDecoder _, OrdersQueryDecoder _, BookQueryDecoder _ ->
-                Short.BYTES + MessageList.getMessageLength(buffer, offset);
+            case AdministerDecoder _,
+                    RequestsInputDecoder _,
+                    OrdersQueryDecoder _,
+                    StopsQueryDecoder _,
+                    BookQueryDecoder _ -> Short.BYTES + MessageList.getMessageLength(buffer, offset);
             case ReportPricesDecoder _ ->
                 measureGroup(buffer, offset, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
             case MassQuoteDecoder _ -> {

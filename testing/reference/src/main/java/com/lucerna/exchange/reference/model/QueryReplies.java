@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.AccountsQueryDecoder;
@@ -31,6 +32,8 @@ import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.StopsQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.nio.ByteBuffer;
@@ -42,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -66,7 +70,12 @@ final class QueryReplies {
             reply = switch (MessageValidator.decodeWellFormed(message, rulesVersion)) {
                 case AccountQueryDecoder _ -> describeAccount(state.getAccount(accountId));
                 case AccountsQueryDecoder query -> listAccounts(query);
-                case OrdersQueryDecoder query -> listOrders(accountId, query);
+                case OrdersQueryDecoder query -> listOrders(accountId, query, _ -> true);
+                case StopsQueryDecoder query ->
+                    listOrders(
+                            accountId,
+                            Messages.wrapDecoder(new OrdersQueryDecoder(), query.buffer(), 0),
+                            order -> order.triggerKind != TriggerKind.NONE);
                 case OrderQueryDecoder query -> {
                     Account account = state.getAccount(accountId);
                     yield describeOrders(
@@ -190,7 +199,7 @@ final class QueryReplies {
                 .filter(Objects::nonNull);
     }
 
-    private MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
+    private MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query, Predicate<Order> filter) {
         ByteBuffer cursor = ByteBuffer.allocate(query.cursorLength());
         query.getCursor(cursor.array(), 0, cursor.capacity());
         cursor.order(ByteOrder.LITTLE_ENDIAN);
@@ -203,7 +212,9 @@ final class QueryReplies {
         List<Market> markets = state.selectMarkets(query.marketId());
         int rowLimit = selectRowLimit(query.maxCount(), MAX_ORDER_ROWS);
         List<Order> orders = selectPage(
-                account.findHeldOrders().filter(order -> order.isActive() && markets.contains(order.market)),
+                account.findHeldOrders()
+                        .filter(order -> order.isActive() && markets.contains(order.market))
+                        .filter(filter),
                 order -> new long[] {order.market.id, order.side.value(), order.id},
                 cursorKey,
                 rowLimit);

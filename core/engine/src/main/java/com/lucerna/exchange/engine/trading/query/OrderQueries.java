@@ -87,7 +87,7 @@ final class OrderQueries {
                 .isFrozen(QuoteGroups.isFrozen(group, state.getSteadyMs()) ? Flag.YES : Flag.NO);
     }
 
-    MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
+    MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query, boolean selectsStops) {
         int cursorLength = query.cursorLength();
         cursor.setMemory(0, CURSOR_LENGTH, (byte) 0);
         query.getCursor(cursor, 0, CURSOR_LENGTH);
@@ -108,7 +108,9 @@ final class OrderQueries {
         long cursorOrderId = cursor.getLong(CURSOR_ORDER_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
         int rowLimit = ReplyWriter.selectRowLimit(query.maxCount(), MAX_ROW_COUNT);
 
-        prefetchLists(accountId, markets, cursorListKey >>> Byte.SIZE, rowLimit);
+        if (!selectsStops) {
+            prefetchLists(accountId, markets, cursorListKey >>> Byte.SIZE, rowLimit);
+        }
         rowCount = 0;
         for (int i = 0; i < 2 * markets.length && rowCount < rowLimit; i++) {
             int marketId = markets[i / 2].id;
@@ -118,7 +120,8 @@ final class OrderQueries {
                         state.marginSettings.getTradingPosition(accountId, marketId),
                         i % 2,
                         listKey == cursorListKey ? cursorOrderId : 0,
-                        rowLimit);
+                        rowLimit,
+                        selectsStops);
             }
         }
         if (rowCount == rowLimit) {
@@ -155,7 +158,7 @@ final class OrderQueries {
         }
     }
 
-    private void collectRows(long position, int side, long cursorOrderId, int rowLimit) {
+    private void collectRows(long position, int side, long cursorOrderId, int rowLimit, boolean selectsStops) {
         long afterOrderId = Math.max(cursorOrderId, PositionRecord.getVoidOrderId(position, side));
         for (long stop = state.openOrders.voided.findSparedStopAfter(position, side, cursorOrderId);
                 stop != NO_RECORD && rowCount < rowLimit;
@@ -164,6 +167,24 @@ final class OrderQueries {
                 rowOrders[rowCount++] = stop;
             }
         }
+        if (selectsStops) {
+            collectStops(position, side, afterOrderId, rowLimit);
+        } else {
+            collectOrders(position, side, afterOrderId, rowLimit);
+        }
+    }
+
+    private void collectStops(long position, int side, long afterOrderId, int rowLimit) {
+        for (long stop = state.stopSides.findStopAfter(position, side, afterOrderId);
+                stop != NO_RECORD && rowCount < rowLimit;
+                stop = state.stopSides.findStopAfter(position, side, OrderRecord.ORDER_ID.get(stop))) {
+            if (!state.ownedOrders.isInvalidated(stop)) {
+                rowOrders[rowCount++] = stop;
+            }
+        }
+    }
+
+    private void collectOrders(long position, int side, long afterOrderId, int rowLimit) {
         long anchor = afterOrderId == 0 ? NO_RECORD : state.knownOrders.orderById.findRecord(afterOrderId);
         boolean isAnchorInList = anchor != NO_RECORD
                 && OrderRecord.isOpen(anchor)

@@ -18,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.StopsQueryDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -75,7 +76,10 @@ public final class QueryExecutor {
             case AccountsQueryDecoder.TEMPLATE_ID ->
                 accountPages.listAccounts(input.wrapDecoder(accountsQuery, message));
             case OrdersQueryDecoder.TEMPLATE_ID ->
-                orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message));
+                orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message), /* selectsStops= */ false);
+            // It has the layout of OrdersQuery.
+            case StopsQueryDecoder.TEMPLATE_ID ->
+                orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message), /* selectsStops= */ true);
             case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);
             case QuoteGroupQueryDecoder.TEMPLATE_ID ->
                 orderQueries.describeQuoteGroup(
