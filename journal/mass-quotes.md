@@ -49,6 +49,24 @@ replicating and syncing one more log entry, which both forms pay. The p99 shows 
 For ordinary orders, `benchmark engine` with 2 million orders and batches of 20 ran 1.50-2.15 million commands a second before the
 change (median 1.78) and 1.68-2.39 million after it (median 1.93). That cannot resolve a difference of a few percent.
 
+### On an idle machine
+
+`quoting.toml` with phases of 12 and 15 s and no CPU placement, at the commit "List an account's stops without reading its other orders", on 32 idle
+cores with 0 to 10 s of steal in each run. The three forms ran in turn, three times. Bytes are those of the loopback device. CPU is the run time of the
+operators' and gateways' threads over 11 s, without the compilers'.
+
+| Figure | No quoter | Mass quotes | Single commands | Ratio of the increases |
+| --- | --- | --- | --- | --- |
+| MB/s | 5.4 / 5.4 / 5.4 | 31.1 / 31.3 / 31.1 | 74.3 / 73.0 / 74.2 | 0.37 / 0.38 / 0.37 |
+| Cores | 2.85 / 2.93 / 3.10 | 3.76 / 3.75 / 4.33 | 4.62 / 4.46 / 4.72 | 0.52 / 0.54 / 0.76 |
+| Of those, the three engine threads | 0.23 / 0.23 / 0.25 | 0.36 / 0.37 / 0.47 | 0.64 / 0.62 / 0.67 | 0.33 / 0.35 / 0.53 |
+| Consensus and log writers | 1.37 / 1.41 / 1.47 | 1.96 / 1.95 / 2.14 | 2.12 / 2.11 / 2.19 | 0.78 / 0.77 / 0.93 |
+| The others' p99, ms | 5.47 / 4.38 / 4.58 | 3.54 / 3.50 / 4.51 | 4.45 / 4.13 / 4.83 | |
+
+The maker changed 60,000 quotes a second with no failure, and the others' p99 did not rise. **Both thirds are missed.** Consensus and the log
+writers are over half of a mass quote's cost: at this rate nearly every frame is a log entry of its own, whichever form it has. The bytes
+are two events for each changed quote. A third needs the ladder event above or a shorter `OrderEvent`, and each breaks released readers. Nothing was changed.
+
 ## Protection across markets in parallel windows
 
 A group's sums are the only state that its markets share, and they affect a result only when the protection fires. The first design
@@ -73,6 +91,9 @@ histories, with fill-or-kill orders, liquidations, spared stops and restores. It
 
 On a running cluster, quotes were right in REST reads, the user stream, the history and a statement, and the freeze and a spared stop
 survived a restart. The SDK of b9a7f895 followed the book and the account, and shows the new reason as `SBE_UNKNOWN`.
+
+The audit now has a maker whose quotes trade and whose session cancels on disconnect. One run of 4 faults had 64 firings and 16 session cancels, and passed.
+A control run whose exchange had twice the model's limit failed.
 
 A mass quote took nothing from a batch's step budget. Six accounts removed 393,216 quotes with 3,072 empty ladders at once, which took
 396 ms on a loaded machine, with no refusal. By calculation, 64 KiB of empty ladders could emit about 70 MB in one batch.
