@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable
 
 from audit.cluster.server import Server
 from audit.context import Context
+from audit.faults.handoff_breakpoints import create_breakpoint
 from audit.faults.sampling import ShuffledCycle
 from audit.faults.scenarios import Scenarios
 from audit.faults.upgrade_steps import UpgradeSteps
@@ -47,6 +48,9 @@ class Upgrades:
 
     async def _attempt_handoff(self, disturbance: _Disturbance) -> bool:
         await self._steps.wait_until_ready()
+        if disturbance == self._stop_green:
+            # If the fault starts late, green must not have reported: P9 then requires its majority.
+            create_breakpoint(self._deployment, "blue_sealed").block_writes()
         # The abort command needs the time to start a JVM.
         is_cancelled = disturbance == self._request_abort
         handoff_s = await (self._steps.post_announcement(4) if is_cancelled else self._steps.announce_handoff())
@@ -80,6 +84,7 @@ class Upgrades:
         fault = self._generator.choice((self._injector.kill_processes, self._injector.pause_processes))
         await asyncio.sleep(handoff_s - time.time() - self._generator.choice((0.04, 0.5)))
         async with self._injector.inject_fault(fault, self._steps.green):
+            create_breakpoint(self._deployment, "blue_sealed").release_writes()
             yield
 
     @contextlib.asynccontextmanager
