@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /** Blue's decisions: logs an announcement, ends the last epoch with SEAL if green is ready, and logs one outcome. */
 public final class HandoffCoordinator implements EpochEnder {
+    /** Starts the reason for an ABORT that preceded SEAL, and so paused nothing. Earlier releases report the same text. */
+    public static final String LAG_REASON_PREFIX = "the new cluster's lagMs=";
+
     private static final Logger LOG = LoggerFactory.getLogger(HandoffCoordinator.class);
     private static final int ID_ENTRY_BYTES = LogEntry.HEADER_BYTES + Long.BYTES;
     private static final long NO_REPORT = Long.MAX_VALUE;
@@ -207,7 +210,7 @@ public final class HandoffCoordinator implements EpochEnder {
             }
             String reason = lagMs == NO_REPORT
                     ? "the new cluster has no leader that reproduced a state digest, reaches the gateways and has disk space"
-                    : "the new cluster's lagMs=" + lagMs + " had not stayed under " + settings.handoffMaxLagMs();
+                    : LAG_REASON_PREFIX + lagMs + " had not stayed under " + settings.handoffMaxLagMs();
             if (!appendAbort(reason)) {
                 return false;
             }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class UpgradeRun {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
-    private static final int MAX_ANNOUNCEMENT_COUNT = 3;
+
+    /** An abort for the new cluster's lag does not count: it pauses no trading, and a later epoch may find less load. */
+    private static final int MAX_ABORT_COUNT = 3;
 
     private final LocalCluster cluster;
     private final Upgrade upgrade;
@@ -44,10 +46,10 @@ public final class UpgradeRun {
     public int upgradeOperators(int operatorCount, JavaLauncher launcher, int rulesVersion) {
         FirstArchive.startIfRequired(cluster, upgrade.findActiveGeneration());
         int generation = upgrade.startStandby(operatorCount, launcher, rulesVersion);
-        for (int announcementCount = 1; !attemptHandoff(generation); announcementCount++) {
-            if (announcementCount == MAX_ANNOUNCEMENT_COUNT) {
-                throw new UserInputException("the old cluster aborted " + announcementCount + " handoffs: "
-                        + upgrade.getStatus(generation).describe());
+        for (int abortCount = 0; !attemptHandoff(generation); ) {
+            UpgradeStatus status = upgrade.getStatus(generation);
+            if (!status.isAbortedForLag() && ++abortCount == MAX_ABORT_COUNT) {
+                throw new UserInputException("the old cluster aborted " + abortCount + " handoffs: " + status.describe());
             }
         }
         int oldGeneration = waitForStatus(generation, status -> status.stage() == UpgradeStatus.Stage.COMPLETE)

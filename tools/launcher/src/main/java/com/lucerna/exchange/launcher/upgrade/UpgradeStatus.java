@@ -2,6 +2,7 @@ package com.lucerna.exchange.launcher.upgrade;
 
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.ReadinessDefect;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.Comparator;
@@ -243,6 +244,10 @@ public record UpgradeStatus(
 
     public boolean isReadyForAnnouncement() {
         return stage == Stage.READY || stage == Stage.ABORTED;
+    }
+
+    boolean isAbortedForLag() {
+        return detail.contains(HandoffCoordinator.LAG_REASON_PREFIX);
     }
 
     public boolean isHandedOff() {

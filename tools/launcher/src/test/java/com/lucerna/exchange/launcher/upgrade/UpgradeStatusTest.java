@@ -97,6 +97,15 @@ class UpgradeStatusTest {
                 createStandby(), List.of(formerLeader), List.of(createLeaderReport(TIME_MS, aborted.formatted(""))));
 
         assertThat(status.detail()).endsWith("ABORTED: it was late");
+        assertThat(status.isAbortedForLag()).isFalse();
+    }
+
+    @Test
+    void recognizesTheLagReasonOfAReleasedCluster() {
+        String aborted = "\"phase\": \"ABORTED\", \"generation\": 3, \"abortReason\": \"%s\"";
+        String reason = "the new cluster's lagMs=215 had not stayed under 250";
+
+        assertThat(getStatus(aborted.formatted(reason), TIME_MS, aborted.formatted("")).isAbortedForLag()).isTrue();
     }
 
     private static ClusterConfig createStandby() {
