@@ -18,6 +18,7 @@ cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`
 | [kb08](bugs/kb08-orders-after-mass-cancel.md) | open | Mass-cancelled orders are still read, and other orders are rejected against them |
 | [kb14-cut-in-upgrade-from-a-release](bugs/kb14-cut-in-upgrade-from-a-release.md) | open | A cut after `COMMIT` stops an upgrade from a released version |
 | [kb15](bugs/kb15-handoff-on-starved-cpus.md) | open | Handoffs abort or pause for too long on a busy machine |
+| [starved-leader-disconnects](bugs/starved-leader-disconnects.md) | open | Clients are disconnected while operators wait long for a CPU |
 | [kb16](bugs/kb16-failover-with-raised-timeout.md) | fixed | A failover exceeds 300 ms while the election timeout is still raised |
 | [kb17](bugs/kb17-refusals-under-capacity.md) | open | Orders under capacity are refused with a majority up |
 | [kb18](bugs/kb18-false-no-majority.md) | open | Slow operators are reported as a lost majority |

@@ -49,7 +49,8 @@ public final class UpgradeRun {
         for (int abortCount = 0; !attemptHandoff(generation); ) {
             UpgradeStatus status = upgrade.getStatus(generation);
             if (!status.isAbortedForLag() && ++abortCount == MAX_ABORT_COUNT) {
-                throw new UserInputException("the old cluster aborted " + abortCount + " handoffs: " + status.describe());
+                throw new UserInputException(
+                        "the old cluster aborted " + abortCount + " handoffs: " + status.describe());
             }
         }
         int oldGeneration = waitForStatus(generation, status -> status.stage() == UpgradeStatus.Stage.COMPLETE)

@@ -105,7 +105,9 @@ class UpgradeStatusTest {
         String aborted = "\"phase\": \"ABORTED\", \"generation\": 3, \"abortReason\": \"%s\"";
         String reason = "the new cluster's lagMs=215 had not stayed under 250";
 
-        assertThat(getStatus(aborted.formatted(reason), TIME_MS, aborted.formatted("")).isAbortedForLag()).isTrue();
+        assertThat(getStatus(aborted.formatted(reason), TIME_MS, aborted.formatted(""))
+                        .isAbortedForLag())
+                .isTrue();
     }
 
     private static ClusterConfig createStandby() {
