@@ -179,3 +179,16 @@ was never ahead by more than 3,000 entries, but always kept the engine supplied.
 the busy machine, probably to the sibling threads of each core. So a new cluster on machines of its own can at best just reach twice 1 million a second.
 
 At 600,000 a second it began to replay 8 s after its launch, 19 s behind, and had caught up after 25 s. The handoff completed with a gap of 17 ms.
+
+### Result
+
+One run each on 8fcf153c, which also has cheaper margin checks while prices are stale. **The required figures are still missed.**
+
+| Figure | cf74ca9e | 8fcf153c | Required |
+| --- | --- | --- | --- |
+| `restart.toml`, early: a leader; `resume_s` | 22.8; 32.6 s, with a late save | 11.2; 15.0 s, for 3.4 million messages and 0.4 to 2.4 CPUs of steal | 8 s |
+| `restart.toml`, late | 17.4; 22.0 s, for 6 million messages | 21.0 s; not reached in the 23 s before the run ended, for 8.5 million and 1.1 to 3.3 CPUs of steal | 12 s |
+| `catch-up.toml` at 750,000 a second | | 1.16 million a second. It caught up 45 s after its launch, and the handoff completed with a gap of 60 ms. Over 2% of the messages were refused | 2 times live; 25 ms |
+
+The rows do not compare like with like. The late loss now replays more, because trading resumed sooner after the early one. Most of the early gain is the save that ended in time; the table of variants has this round's own gain, 2 to 5 s.
+Clients still need over 3 s from the leader's start until their answers are timely, although the engine thread now runs for only 0.4 of that time. That step is not explained.
