@@ -175,3 +175,8 @@ Six exchanges at once, without `--timing`, beside other work. Both runs were fir
 | --- | --- | --- | --- |
 | 8c522a9 | 120 | 1,131,111 | 0 |
 | 3c60a04, `--seed 501` | 204 | 1,908,368 | 0 |
+
+## Review of the session-scope check (model-labelled)
+
+The protected maker adds an account and loosens no check. Its check failed in both runs with a changed client: without the session scope as P2, because the other session's order was cancelled,
+and without cancel-on-disconnect as P8, because its quotes never ended. The second failure needs an open quote at the end, since no check requires `session_cancels` above 0.

@@ -40,3 +40,17 @@ closed each by its stop-loss. Its total balance equalled the exchange's to the u
 The driver called the script's action loop, turned off the rate oracle and the gateway monitor, and replaced two modules that the run does not use, `aiomqtt` and `aioprocessing`.
 
 freqtrade has not run, because Python's CCXT could not be installed. Its calls are only replayed through CCXT for JavaScript.
+
+## Independent test (model-labelled)
+
+One cluster of real processes started on b9a7f895 and was upgraded live. No call gave a wrong or truncated answer.
+
+| Subject | Tried | Result |
+| --- | --- | --- |
+| Mixed releases | A new gateway before old operators and an old archive; `StopsQuery` at an old gateway | The lists of stops and amends were complete. The query was `MALFORMED`, and no server stopped |
+| `MARGIN_CALL` | An isolated short after a kill of the leader, and a cross long during its pause, at two gateways | One event each within 1 s of the price. Another failover added none, and the repeat came after 60 s |
+| `orderAmendment` | Fills, a self-trade, a rejected amend, a fired stop, another account's order, and seven lifetimes around a hole | Correct. Each lifetime that met the hole was error -1127 |
+| Limits | 15,990 and 16,010 amends; 150,000 and 165,000 orders | Complete, then error -1127 |
+| Eviction of account streams | A build with `RETAINED_COUNT` 0 and a history of 64 KiB, two kills and a pause of the leader | Over 170 evictions at each operator, 84 subscriptions, 193 resumes and 44 marked gaps. No unmarked or needless gap, duplicate or wrong sequence |
+
+An amend to at most the filled quantity cancels the order and leaves its terms, so its row shows equal values before and after.

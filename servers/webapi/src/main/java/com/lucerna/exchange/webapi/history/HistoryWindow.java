@@ -112,7 +112,9 @@ public final class HistoryWindow<T> {
                 0,
                 Integer.MAX_VALUE,
                 /* isFromStart= */ true);
-        window.overflowMessage = "The order has too many updates, or its account too many events since its placement.";
+        window.overflowMessage =
+                "orderId=" + order.orderId() + " has over " + MAX_PAGE_COUNT * HistoryKinds.MAX_PAGE_SIZE
+                        + " updates, or its account has too many events since its placement.";
         return window.readPages(HistoryQuery.EVENTS.withMarket(order.marketId()).withOrderId(order.orderId()), 1)
                 .thenApply(rows -> {
                     List<AccountEvent.OrderUpdate> updates = rows.stream()
