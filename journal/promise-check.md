@@ -67,7 +67,9 @@ The other first failures were the harness's own. Among them were 2 of 4 operator
 ## Time
 
 The host's load was 110 to 380 on 32 cores, and the servers ran without warm-up or the optimizing compiler. No upgrade paused for 1 s by itself. The 11 site losses of one minority run had gaps of 0.10 to 0.32 s, one of them over the limit,
-and rejoined within 33 s. Most runs had answers of up to 2.4 s in the first seconds of load. Eight pauses with a majority lasted 1.1 to 2.6 s: six in one run at a load of about 300, and two while an operator that had just started caught up.
+and rejoined within 33 s. Six runs had answers of up to 2.4 s in the first seconds of load. Eight pauses with a majority lasted 1.1 to 2.6 s: six in one run at a load of about 300, and two while an operator that had just started caught up.
+
+Two later runs with sites, on 18160f7c at a load of 40 to 140, passed every check at the first attempt. The seven site losses of the minority run had gaps of at most 0.15 s, and rejoined within 19 s.
 
 ## Not covered
 
