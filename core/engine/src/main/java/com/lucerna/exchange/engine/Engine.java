@@ -139,6 +139,9 @@ public interface Engine extends AutoCloseable {
     /** Returns the highest id that an order has had, or 0 before the first. */
     long getLastOrderId();
 
+    /** Returns the id of the key that has session {@code sessionId}, or 0 if no such session exists. */
+    int findSessionKeyId(int sessionId);
+
     /** Returns the first account from {@code minAccountId} on, or -1. */
     int findAccountId(int minAccountId);
 

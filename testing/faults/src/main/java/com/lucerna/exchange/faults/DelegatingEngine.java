@@ -109,6 +109,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public int findSessionKeyId(int sessionId) {
+        return delegate.findSessionKeyId(sessionId);
+    }
+
+    @Override
     public int findAccountId(int minAccountId) {
         return delegate.findAccountId(minAccountId);
     }

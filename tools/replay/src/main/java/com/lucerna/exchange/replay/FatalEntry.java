@@ -2,7 +2,15 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.replication.state.RejectedBatch;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.replication.state.EntryKind;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.MemoryMaintainer;
@@ -22,9 +30,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first entry of an operator's log that this build's engine does not finish.
  *
+ * @param keyIdsBySessionId the key of each session that has requests in the entry
  * @param failure the exception, or how long the engine has run
  */
-public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
+public record FatalEntry(LogAddress address, LogEntry entry, Map<Integer, Integer> keyIdsBySessionId, String failure) {
     private static final long POLL_INTERVAL_MS = 100;
 
     /**
@@ -45,13 +54,31 @@ public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
         }
     }
 
-    /** Returns the entry's messages as lines of text. */
+    /** Returns the entry's messages, and then the keys of their sessions, as lines of text. */
     public List<String> describeInputs() {
-        return MessageText.describeEntry(entry).stream()
+        Stream<String> messages = MessageText.describeEntry(entry).stream()
                 .map(message -> message.fields().stream()
                         .map(field -> field.name() + "=" + field.value())
-                        .collect(Collectors.joining(" ", message.table() + " ", "")))
-                .toList();
+                        .collect(Collectors.joining(" ", message.table() + " ", "")));
+        Stream<String> senders = keyIdsBySessionId.entrySet().stream()
+                .map(sender -> "sender sessionId=" + sender.getKey() + " keyId=" + sender.getValue());
+        return Stream.concat(messages, senders).toList();
+    }
+
+    private FatalEntry withFailure(String description) {
+        return new FatalEntry(address, entry, keyIdsBySessionId, description);
+    }
+
+    /** Runs before the entry executes, because an engine that has thrown or loops cannot be read. */
+    private static Map<Integer, Integer> findSenderKeyIds(LogEntry entry, Engine engine) {
+        var keyIdsBySessionId = new TreeMap<Integer, Integer>();
+        if (entry.getKind() == EntryKind.BATCH) {
+            for (int offset : RejectedBatch.listLiveRequests(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength())) {
+                int sessionId = Messages.wrapDecoder(new RequestsInputDecoder(), entry.getBuffer(), offset).sessionId();
+                keyIdsBySessionId.put(sessionId, engine.findSessionKeyId(sessionId));
+            }
+        }
+        return keyIdsBySessionId;
     }
 
     private static void executeEntries(RecordedHistory history, AtomicReference<@Nullable FatalEntry> executing) {
@@ -61,7 +88,7 @@ public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
             var output = new OutputBuffer(0);
             EntryCursor cursor = history.openEntries();
             for (LogEntry entry; (entry = cursor.readNextEntry()) != null; output.clear()) {
-                executing.set(new FatalEntry(history.getAddress(cursor), LogEntry.fromBytes(entry.copyBytes()), ""));
+                executing.set(new FatalEntry(history.getAddress(cursor), LogEntry.fromBytes(entry.copyBytes()), findSenderKeyIds(entry, start.engine()), ""));
                 machine.applyEntry(entry, output);
                 executing.set(null);
             }
@@ -77,7 +104,7 @@ public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
             long index = current == null ? EngineStallDetector.IDLE : current.address.index();
             stallDetector.recordSample(index, index, System.nanoTime());
             if (current != null && stallDetector.isStalled()) {
-                return Optional.of(new FatalEntry(current.address, current.entry, "the engine is stalled"));
+                return Optional.of(current.withFailure("the engine is stalled"));
             }
         }
         if (replay.state() == Future.State.SUCCESS) {
@@ -88,7 +115,6 @@ public record FatalEntry(LogAddress address, LogEntry entry, String failure) {
             throw new UserInputException(
                     "the replay failed outside the engine: " + replay.exceptionNow(), replay.exceptionNow());
         }
-        return Optional.of(new FatalEntry(
-                current.address, current.entry, replay.exceptionNow().toString()));
+        return Optional.of(current.withFailure(replay.exceptionNow().toString()));
     }
 }

@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.RuleClocks;
+import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.trading.BatchExecutor;
 import com.lucerna.exchange.engine.trading.query.QueryExecutor;
 import com.lucerna.exchange.engine.trading.window.WindowScheduler;
@@ -172,6 +173,11 @@ final class TradingEngine implements Engine {
     @Override
     public long getLastOrderId() {
         return GlobalRecord.LAST_ORDER_ID.get(state.global);
+    }
+
+    @Override
+    public int findSessionKeyId(int sessionId) {
+        return SessionRecord.KEY_ID.get(state.sessions.getSessionOrZero(sessionId));
     }
 
     @Override

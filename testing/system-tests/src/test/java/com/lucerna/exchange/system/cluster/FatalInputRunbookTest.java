@@ -40,16 +40,17 @@ final class FatalInputRunbookTest extends RunbookFixture {
             long orderId = trader.placeOrder(createOrder(Side.BUY)).orderId();
             assertThat(runCommand(build, 1)).contains("nothing is rejected");
 
+            String sender = " keyId=" + trader.getAccount().accountId() + "\n";
             CompletableFuture<CommandResult> looping = submitFatalRequest(trader);
             Path hiddenLog = hideLog(1);
             Path otherHiddenLog = hideLog(2);
             assertThat(runCommand(build, 0))
-                    .contains("stalled", "SetDeadManSwitch", "A majority has not signed")
+                    .contains("stalled", "SetDeadManSwitch", sender, "A majority has not signed")
                     .doesNotContain("has rejected");
             Files.createFile(buildDirectory.resolve("throw"));
             restoreLog(1, hiddenLog);
             restoreLog(2, otherHiddenLog);
-            assertThat(runCommand(build, 0)).contains("planted bug", "Start the operators");
+            assertThat(runCommand(build, 0)).contains("planted bug", sender, "Start the operators");
             cluster.listOperators().forEach(cluster::killNode);
             cluster.start();
             assertThat(looping.get(1, TimeUnit.MINUTES).code()).isEqualTo(ResultCode.EXPIRED);
