@@ -8,6 +8,8 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.NodeFiles;
+import com.lucerna.exchange.launcher.provision.Bundle;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -51,6 +53,10 @@ final class RemoveArchiveCommand implements Runnable {
                         + (archives.size() > 1
                                 ? ""
                                 : " Operators keep their log for it until you run 'lucerna declare-lost archives --accept-loss'."));
+        if (Files.isDirectory(Bundle.getDirectory(deployment))) {
+            System.out.println("Stop " + name + " on its host, and give each other server its new bundle from "
+                    + Bundle.writeBundles(deployment));
+        }
     }
 
     /** An archive that does not answer counts as lost. */

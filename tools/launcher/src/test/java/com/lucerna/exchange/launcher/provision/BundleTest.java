@@ -20,6 +20,8 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
+import com.lucerna.exchange.launcher.command.ClusterCommand;
+import picocli.CommandLine;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -494,6 +496,22 @@ class BundleTest {
         assertThat(Files.getAttribute(loadHost("gateway-0").getTlsKeyFile("gateway-0"), "unix:uid"))
                 .as("the owner of the TLS key")
                 .isEqualTo(serviceUserId);
+    }
+
+    @Test
+    void removalOfAnArchiveReachesTheBundles() {
+        generateKeys("archive-0", "archive-0");
+        DeploymentBuilder.addArchive(administrator, "127.0.0.6", provisioner);
+        installBundle("gateway-0");
+        assertThat(loadHost("gateway-0").listArchiveIds()).containsExactly(0);
+
+        int exitCode = new CommandLine(new ClusterCommand())
+                .execute("remove-archive", "archive-0", "--dir", administrator.directory().toString());
+
+        assertThat(exitCode).isZero();
+        Bundle bundle = Bundle.readBundle(Bundle.getDirectory(administrator).resolve("gateway-0.bundle"));
+        new BundleInstaller(directory.resolve("gateway-0"), bundle).installServer(null);
+        assertThat(loadHost("gateway-0").listArchiveIds()).isEmpty();
     }
 
     private void generateKeys(String hostName, String nodeName) {
