@@ -74,4 +74,8 @@ The command had applied every certificate in the directory. Now it always replay
 the marks of all local operators that hold that entry. Skipping only the certificates that a local operator has passed would have left a host with one operator
 unprotected. The cost is a second replay on separate hosts, and an operator that was away must run the command with the build that fails.
 
-Not tested on real processes: separate hosts, load, a deposit or an owner's request in the batch, an exception in a parallel window, and `upgrade approve --adopt-state`.
+One run used a directory and a loopback address for each host, 5 orders a second, and epochs of 15 s. Two operators rejected the batch, and the third followed once they were trading.
+Trading resumed 14 s after the first command, and 21 s after the last acknowledgment, with no acknowledged order lost. The runbook said to revoke the sender's key, but the command printed only a session id, so it now prints each sender's key id.
+An adoption with `upgrade approve --adopt-state` on the same hosts lost no order, and an approval without the option was refused.
+
+Not tested on real processes: heavy load, a deposit or an owner's request in the batch, and an exception in a parallel window.

@@ -4,27 +4,27 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.replication.state.RejectedBatch;
+import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
-import com.lucerna.exchange.replication.state.EntryKind;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.MemoryMaintainer;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
+import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.RejectedBatch;
 import com.lucerna.exchange.replication.state.StateMachine;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +73,10 @@ public record FatalEntry(LogAddress address, LogEntry entry, Map<Integer, Intege
     private static Map<Integer, Integer> findSenderKeyIds(LogEntry entry, Engine engine) {
         var keyIdsBySessionId = new TreeMap<Integer, Integer>();
         if (entry.getKind() == EntryKind.BATCH) {
-            for (int offset : RejectedBatch.listLiveRequests(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength())) {
-                int sessionId = Messages.wrapDecoder(new RequestsInputDecoder(), entry.getBuffer(), offset).sessionId();
+            for (int offset : RejectedBatch.listLiveRequests(
+                    entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength())) {
+                int sessionId = Messages.wrapDecoder(new RequestsInputDecoder(), entry.getBuffer(), offset)
+                        .sessionId();
                 keyIdsBySessionId.put(sessionId, engine.findSessionKeyId(sessionId));
             }
         }
@@ -88,7 +90,11 @@ public record FatalEntry(LogAddress address, LogEntry entry, Map<Integer, Intege
             var output = new OutputBuffer(0);
             EntryCursor cursor = history.openEntries();
             for (LogEntry entry; (entry = cursor.readNextEntry()) != null; output.clear()) {
-                executing.set(new FatalEntry(history.getAddress(cursor), LogEntry.fromBytes(entry.copyBytes()), findSenderKeyIds(entry, start.engine()), ""));
+                executing.set(new FatalEntry(
+                        history.getAddress(cursor),
+                        LogEntry.fromBytes(entry.copyBytes()),
+                        findSenderKeyIds(entry, start.engine()),
+                        ""));
                 machine.applyEntry(entry, output);
                 executing.set(null);
             }

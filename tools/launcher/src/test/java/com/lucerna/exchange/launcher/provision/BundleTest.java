@@ -19,9 +19,8 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import com.lucerna.exchange.launcher.command.ClusterCommand;
-import picocli.CommandLine;
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 class BundleTest {
     private static final List<String> BLUE_HOSTS = List.of("127.0.1.1", "127.0.1.2", "127.0.1.3");
@@ -506,7 +506,11 @@ class BundleTest {
         assertThat(loadHost("gateway-0").listArchiveIds()).containsExactly(0);
 
         int exitCode = new CommandLine(new ClusterCommand())
-                .execute("remove-archive", "archive-0", "--dir", administrator.directory().toString());
+                .execute(
+                        "remove-archive",
+                        "archive-0",
+                        "--dir",
+                        administrator.directory().toString());
 
         assertThat(exitCode).isZero();
         Bundle bundle = Bundle.readBundle(Bundle.getDirectory(administrator).resolve("gateway-0.bundle"));
