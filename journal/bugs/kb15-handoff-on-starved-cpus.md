@@ -22,3 +22,11 @@ a minute to start. The followers had raised their election timeout to 800 ms, an
 **No fix was tried.** Blue is right to abort while green lags. Passing needs servers that use less CPU time.
 
 **Test.** None that is deterministic. It depends on compilation and scheduling in real JVMs, which the simulator does not model.
+
+**Later runs on two cores,** beside a load average of 65 to 400, which makes a core 1.5 to 2 times slower. On cf74ca9e `bin/test` passed its first 34 modules, with 4,171 tests, and 26 classes of the system tests, and was stopped after 81 minutes.
+Separate runs of the other classes and of the upgrades **failed** four tests: `FeatureFaultTest` (which passed in the first run), one of `UpgradeCommandTest` and two of `UpgradeTest`. Three ended after three aborts for green's lag, and one stayed at `LOADING`.
+
+- Both cores were full. The limit of 250 ms stays, because the pause is a multiple of the lag.
+- `upgrade run` now announces again until its timeout after an abort for lag, which pauses nothing. `FeatureFaultTest` and `UpgradeCommandTest` then passed once each, but needed at most two announcements, so they do not show the gain.
+- `UpgradeTest`'s methods share an exchange that gains up to 2,000 resting orders a second and is hashed every 2 s, so a slow machine gets a larger state. The tests run on C1, which has no SHA-256 intrinsic, and hashing was a third of an operator's samples. That is the likely cause of the stay at `LOADING`.
+- C2 for SHA-256 alone, through compiler directives, made the starts slower, and `FeatureFaultTest` failed again. It was not kept.
