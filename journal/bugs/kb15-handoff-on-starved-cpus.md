@@ -27,6 +27,6 @@ a minute to start. The followers had raised their election timeout to 800 ms, an
 Separate runs of the other classes and of the upgrades **failed** four tests: `FeatureFaultTest` (which passed in the first run), one of `UpgradeCommandTest` and two of `UpgradeTest`. Three ended after three aborts for green's lag, and one stayed at `LOADING`.
 
 - Both cores were full. The limit of 250 ms stays, because the pause is a multiple of the lag.
-- `upgrade run` now announces again until its timeout after an abort for lag, which pauses nothing. `FeatureFaultTest` and `UpgradeCommandTest` then passed once each, but needed at most two announcements, so they do not show the gain.
+- `upgrade run` now announces again until its timeout after an abort for lag, which pauses nothing. All four tests then passed once, so every class has passed on two cores. But the load average had fallen to about 70, and no upgrade needed a fourth announcement, so that run does not show the gain.
 - `UpgradeTest`'s methods share an exchange that gains up to 2,000 resting orders a second and is hashed every 2 s, so a slow machine gets a larger state. The tests run on C1, which has no SHA-256 intrinsic, and hashing was a third of an operator's samples. That is the likely cause of the stay at `LOADING`.
 - C2 for SHA-256 alone, through compiler directives, made the starts slower, and `FeatureFaultTest` failed again. It was not kept.
