@@ -2,6 +2,7 @@
 
 The files in this directory record design decisions. `bugs/` has one file for each bug: who found it, its cause, the fix with its
 cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`, `fifth-` or `lead-` names a bug that was found while the others were being fixed.
+The state "open" includes a bug whose remainder is an [inherent limit](../docs/guarantees.md#other-inherent-limits) or exists only with an [earlier release](../docs/compatibility.md).
 
 | Id | State | Bug |
 | --- | --- | --- |

@@ -47,3 +47,5 @@ See [kb15](bugs/kb15-handoff-on-starved-cpus.md).
 | `CommandGenerator`, `bots.js`, `ManifestTest`, `GatewayChangeTest`, `BalanceStoreTest` | Stricter: they gained commands, replays or assertions, and lost none |
 | `GlobalLimitsTest` | The same counts, set through another type |
 | Existing tests that changed between cf74ca9e and c4db3e43 | None is looser. `SettingsRangeTest` lost the test of a selection that no longer exists, and `CpuDemandTrackerTest` follows the new demand at a start |
+| The audit's stop of a new cluster (8fcf153c), reviewed by another model | As strict. A punctual fault releases the breakpoint before `SEAL`, so nothing changes for it; a late one now hits the step that P9's limit assumes |
+| The matrix's breakpoints (6d750ad9), likewise | As strict: they match the same entries as before the term tag existed |
