@@ -3,9 +3,30 @@
 Each series had a fresh virtual machine with 32 AMD EPYC vCPUs and nothing else on it. Steal is from `/proc/stat`, summed over all CPUs. Times are in milliseconds unless stated.
 [The earlier figures](performance-earlier-builds.md) are of other builds.
 
+## The reference workload
+
+The unchanged `reference.toml`, alternated in the order of the rows. Aeron Cluster ran for 20 s with fsync and bursts. Nothing was refused, and no check failed or was skipped.
+
+| Build | Steal of the command / of the peak, s | p50 | p99 | p99.9 | Maximum | Worst 1 s p99 | Gap | Feed p99 | Registration, s | Checkpoint stall |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cf74ca9e | 116 / 72 | 0.979 | 4.191 | 7.74 | 45.3 | 12.2 | 19.4 | 10.5 | 16.3 | 0.22 |
+| 74bb24f6 | 17.7 / 10.1 | 0.827 | 2.287 | 3.95 | 10.3 | 5.4 | 7.7 | 6.69 | 16.6 | 0.11 |
+| Aeron | 0.14 | 0.839 | 1.329 | 2.91 | 10.1 | | 8.9 | | | |
+| cf74ca9e | 2.5 / 1.2 | 0.723 | 1.319 | 2.64 | 12.2 | 3.6 | 9.7 | 5.34 | 15.9 | 0.19 |
+| 74bb24f6 | 0.8 / 0.3 | 0.771 | 1.255 | 2.24 | 8.6 | 3.2 | 4.2 | 4.45 | 15.6 | 0.15 |
+| Aeron | 0.09 | 0.750 | 1.185 | 2.69 | 6.0 | | 5.5 | | | |
+| cf74ca9e | 1.0 / 0.7 | 0.739 | 49.9 | 188 | 235 | 221 | 90.8 | 10.4 | 15.8 | 0.22 |
+| 74bb24f6 | 0.8 / 0.3 | 0.667 | 1.151 | 2.29 | 10.7 | 4.1 | 7.3 | 4.35 | 16.0 | 0.22 |
+| Aeron | 0.10 | 0.776 | 1.257 | 1.88 | 4.1 | | 3.1 | | | |
+
+The new build's p99 over that of the next Aeron run is 1.72, 1.06 and 0.92; 0.9 is required. The seed is the file's, not a fresh one.
+
+The median p99 went from 4.19 to 1.26 ms, but **that is not shown to be a gain**. The first pair differs in steal, the second by only 5%, and the third is decided by stalls of cf74ca9e.
+Those came with almost no steal and were not traced. No change is known to remove them, and three runs without them do not show that they are gone. The CPU time for a message is the same in both builds: 51 µs in the operators and 48 to 49 in the gateways.
+
 ## Other workloads
 
-These are the unchanged files on ecbd4d14, one run each, in this order. Later commits change only `reject-input` and `remove-archive`. No promise was violated, and every request was answered.
+These are the unchanged files on ecbd4d14, one run each, in this order. Later commits change only the code of `reject-input` and `remove-archive`. No promise was violated, and every request was answered.
 
 | Workload and phase | Steal, s | p50 | p99 | p99.9 | Maximum | Worst 1 s p99 | Gap | Refused | Feed p99 | Send lag p99 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
