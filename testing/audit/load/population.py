@@ -51,3 +51,13 @@ async def create_population(context: Context) -> None:
         for account_id in FUNDED_ACCOUNTS
     ]
     await context.registry.fetch_json("fundings", {"requestId": 1, "grants": grants})
+    await wait_for_deposits(context, len(grants) * INITIAL_AMOUNT)
+
+
+async def wait_for_deposits(context: Context, expected_total: int) -> None:
+    """The exchange credits a deposit some time after the registry has confirmed it."""
+    async with context.open_session(GUARD_ACCOUNT, slot=0) as connection:
+        while True:
+            reply = (await connection.read_query(protocol.EXCHANGE_QUERY))[1]
+            if protocol.decode_exchange(reply).deposited_total >= expected_total:
+                return
