@@ -22,6 +22,17 @@ No run reported a loss or a wrong answer. The three failures had these causes.
 - **The audit killed the active cluster.** `upgrade announce` returned late, so the stop of the new cluster came 230 ms after `COMMIT`. P9 needs that cluster's majority by then.
   A breakpoint now holds it at `SEAL` until the fault has begun, and the limit is unchanged. With the stop delayed by 334 ms on purpose, the handoff aborted with a gap of 312 ms.
 
+## The final build
+
+These are first attempts on the code of 74bb24f6. The first two rows had the machine to themselves.
+
+| Check | Result |
+| --- | --- |
+| `--clusters 4 --faults 200 --timing --seed 4701`, production options | Passed in 536 s, with 1,695,024 acknowledgments |
+| The [independent check](promise-check.md) | Every promise passed, with 10 site losses and 8 upgrades |
+| Simulator seeds 44,000,001 to 44,010,000 | **One failed:** in 44,006,487 a subscriber did not reach the end of its account's feed |
+| `.ci/run` | **Its timed audit failed:** the first orders were rejected for margin. The set-up had not waited for its deposits to be credited. It now does, and that audit then passed |
+
 ## Reproductions of the bugs in b9a7f895
 
 Eight of the twelve scripts could not set up their exchange, because they start the registry's mirror. With three replicas in its place, no bug showed on cf74ca9e or 140848a1, and each log
