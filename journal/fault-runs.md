@@ -33,6 +33,9 @@ These are first attempts on the code of 74bb24f6. The first two rows had the mac
 | Simulator seeds 44,000,001 to 44,010,000 | **One failed:** in 44,006,487 a subscriber did not reach the end of its account's feed |
 | `.ci/run` | **Its timed audit failed:** the first orders were rejected for margin. The set-up had not waited for its deposits to be credited. It now does, and that audit then passed |
 
+In that seed the feed kept advancing. The check places an order at each retry, and from the third retry on the feed was exactly one event behind the read.
+So the check appears to defeat itself when a feed is slower than a read. It is unchanged; it should place an order only while the feed does not advance.
+
 ## Reproductions of the bugs in b9a7f895
 
 Eight of the twelve scripts could not set up their exchange, because they start the registry's mirror. With three replicas in its place, no bug showed on cf74ca9e or 140848a1, and each log
