@@ -77,7 +77,12 @@ public final class GatewayShard implements Agent {
         nextTickNs = systemClock.nanoTime();
         clock.update(nextTickNs);
         metrics = new ShardMetrics(gateway.getMetrics().withLabel("shard", shardIndex));
-        gate = new ReleaseGate(shardId, gateway.getWatermarkStore(), settings.holdTimeoutMs(), systemClock);
+        gate = new ReleaseGate(
+                shardId,
+                gateway.getWatermarkStore(),
+                settings.holdTimeoutMs(),
+                settings.releaseBeforeSync(),
+                systemClock);
         var linkContext = new OperatorLink.Context(shardId, gateway.getHistory().historyId(), network, clock, gate);
         var clusterListener = new ClusterListener();
         cluster = new ClusterLinks(linkContext, gateway.getDirectory(), clusterListener);

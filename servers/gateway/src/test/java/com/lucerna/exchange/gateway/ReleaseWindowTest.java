@@ -11,9 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An entry that every operator has synced leaves ahead of the gateway's sync, but only soon after a synced one. */
+/** With {@code release_before_sync}, an entry that every operator has synced leaves ahead of the gateway's sync, but only soon after a synced one. */
 class ReleaseWindowTest {
-    private final ShardFixture fixture = ShardFixture.createStarted();
+    private final ShardFixture fixture = ShardFixture.createStarted(GatewaySettings.SMALL.withReleaseBeforeSync(true));
     private final TestClient client = fixture.logIn(1, 0);
     private int sequence;
 

@@ -86,7 +86,8 @@ final class ConsensusAgent implements Agent {
             parts.replica.wakeEngine();
             workCount++;
         }
-        workCount += parts.replica.hashOutputs() + parts.verifier.verifyOutputs(nowNs);
+        workCount += parts.replica.hashOutputs()
+                + parts.verifier.verifyOutputs(parts.orderPort.hasEarlyReleasingShard(), nowNs);
         parts.snapshots.setLogBusy(parts.log.getDurableIndex() < parts.log.getLastIndex(), nowNs);
         parts.snapshots.setEndedEpoch(parts.replica.getSubmittedState().getEpoch() - 1);
         parts.snapshots.setSignablePosition(

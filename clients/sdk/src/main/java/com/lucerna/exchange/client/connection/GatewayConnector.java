@@ -482,7 +482,13 @@ public final class GatewayConnector implements LinkListener {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void onClose(Link link, String reason) {
-        if (link == established) {
+        if (link == established && isLoginSent) {
+            // A request that crosses the gateway's close causes a reset, which can discard the SUPERSEDED notice. If
+            // the login
+            // fails, failAttempt reports the disconnect.
+            established = null;
+            absenceStartMs = Math.min(absenceStartMs, context.getNowMs());
+        } else if (link == established) {
             replaceLink(reason);
         } else if (link == candidate) {
             failAttempt(reason);

@@ -163,7 +163,8 @@ public final class OperatorLink {
                 .shardId(context.shardId())
                 .releasedTerm(0)
                 .releasedLogIndex(0)
-                .releasedHashPrefix(0);
+                .releasedHashPrefix(0)
+                .releasesBeforeSync(context.gate().releasesBeforeSync() ? Flag.YES : Flag.NO);
         handler.completeHello(identity.generation(), hello);
         send(hello);
     }

@@ -317,6 +317,16 @@ public final class OrderPort extends FrameListener {
         return connectedCount;
     }
 
+    /** Returns whether a connected shard releases an entry sooner if every operator has synced it. */
+    public boolean hasEarlyReleasingShard() {
+        for (Shard shard : shards.getShards()) {
+            if (shard.link != null && shard.releasesBeforeSync) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     Shard[] getShards() {
         return shards.getShards();
     }
@@ -357,6 +367,7 @@ public final class OrderPort extends FrameListener {
             ShardHelloDecoder hello = frame.decode(helloDecoder);
             Shard shard = getOwnShard(link, hello.shardId());
             witnesses.onReleasedHash(hello.releasedTerm(), hello.releasedLogIndex(), hello.releasedHashPrefix());
+            shard.releasesBeforeSync = hello.releasesBeforeSync() == Flag.YES;
             attachShard(link, shard);
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ControlHelloDecoder.TEMPLATE_ID) {

@@ -269,7 +269,7 @@ public final class LeaderFixture implements AutoCloseable {
         while (engine.doWork() + replica.hashOutputs() > 0) {
             Thread.onSpinWait();
         }
-        verifier.verifyOutputs(nowNs);
+        verifier.verifyOutputs(/* awaitsAllDisks= */ false, nowNs);
         releaser.releaseOutputs();
         appender.updateProjection(nowNs);
         sequencer.updateAcceptance();

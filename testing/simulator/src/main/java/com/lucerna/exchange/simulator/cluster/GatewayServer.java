@@ -37,7 +37,7 @@ public final class GatewayServer extends Server {
                 index,
                 config.resolveAddress(),
                 List.of(environment.identity().getMasterSecret()),
-                GatewaySettings.SMALL,
+                GatewaySettings.SMALL.withReleaseBeforeSync(environment.shape().releaseBeforeSync()),
                 directory,
                 disk.openStore(process),
                 new Metrics());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.function.Function;
@@ -13,10 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rollbacks of orders that the gateways acknowledged ahead of their own syncs. */
+/** Rollbacks of orders that the gateways acknowledged ahead of their own syncs, which only {@code release_before_sync} permits. */
 class UnsyncedReleaseTest {
     private static final long EPOCH_MS = 10_000;
     private static final long WINDOW_MS = 100;
+    private static final Shape EARLY_RELEASE_SHAPE =
+            new Shape(3, List.of(1, 2), EPOCH_MS, 100_000, 300_000, 16 << 20, 20, /* releaseBeforeSync= */ true);
 
     private static Runnable injectOnGateways(Simulation simulation, Function<GatewayServer, Runnable> fault) {
         return FaultInjector.combineActions(
@@ -77,9 +80,26 @@ class UnsyncedReleaseTest {
         return hasLeader;
     }
 
+    /** The final check of the run requires every acknowledged order. */
+    @Test
+    void defaultRuleLosesNothingInAPowerLossWithCopiesFromAfterTheLastSync() {
+        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+            startTrading(simulation);
+            Runnable repair = injectOnGateways(simulation, GatewayServer::failDisk);
+            simulation.getActiveCluster().saveDiskImages();
+            simulation.runForMs(10);
+            long acknowledgedCount = countAcknowledgments(simulation);
+            simulation.runForMs(WINDOW_MS);
+
+            assertThat(countAcknowledgments(simulation)).isEqualTo(acknowledgedCount);
+            assertThat(recoverWithoutLeader(simulation, GatewayServer::cutPower, repair, 2))
+                    .isTrue();
+        });
+    }
+
     @Test
     void resumesAfterAPowerLossAndOneRollback() {
-        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+        Scripts.assertPasses(EARLY_RELEASE_SHAPE, simulation -> {
             Runnable repair = copyDisksWithinWindow(simulation);
             assertThat(recoverWithoutLeader(simulation, GatewayServer::cutPower, repair, 1))
                     .isTrue();
@@ -88,7 +108,7 @@ class UnsyncedReleaseTest {
 
     @Test
     void killedGatewaysExposeCopiesFromAfterTheirLastSync() {
-        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+        Scripts.assertPasses(EARLY_RELEASE_SHAPE, simulation -> {
             Runnable repair = copyDisksWithinWindow(simulation);
             assertThat(recoverWithoutLeader(simulation, GatewayServer::kill, repair, 2))
                     .isFalse();
@@ -120,7 +140,7 @@ class UnsyncedReleaseTest {
     }
 
     private static void assertDetectsCopy(long ageMs, long quietMs, long clockStepMs, boolean includesGateways) {
-        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+        Scripts.assertPasses(EARLY_RELEASE_SHAPE, simulation -> {
             startTrading(simulation);
             simulation.workload.setTrading(quietMs == 0);
             simulation.runForMs(WINDOW_MS);
@@ -140,7 +160,7 @@ class UnsyncedReleaseTest {
     @ParameterizedTest(name = "ageMs={0} isGatewayPaused={1} clockStepMs={2}")
     @CsvSource({"101, false, 0", "101, true, 0", "200, false, -3600000", "200, true, -200", "200, true, 3600000"})
     void failedSyncsHideNoCopyThatIsOlderThanTheWindow(long ageMs, boolean isGatewayPaused, long clockStepMs) {
-        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+        Scripts.assertPasses(EARLY_RELEASE_SHAPE, simulation -> {
             startTrading(simulation);
             simulation.workload.setTrading(false);
             // The background sync covers the last acknowledgments meanwhile.
@@ -166,7 +186,7 @@ class UnsyncedReleaseTest {
     @ParameterizedTest(name = "operatorId={0}")
     @ValueSource(ints = {0, 1, 2})
     void releasesNoResultOrEventThatNeitherTheGatewayNorEveryOperatorHasSynced(int operatorId) {
-        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+        Scripts.assertPasses(EARLY_RELEASE_SHAPE, simulation -> {
             startTrading(simulation);
             OperatorServer operator =
                     simulation.getActiveCluster().getOperators().get(operatorId);
@@ -187,7 +207,7 @@ class UnsyncedReleaseTest {
 
     @Test
     void acknowledgmentsEndWithinTheWindowOnceAllGatewayDisksStall() {
-        Scripts.assertPasses(3, EPOCH_MS, simulation -> {
+        Scripts.assertPasses(EARLY_RELEASE_SHAPE, simulation -> {
             startTrading(simulation);
             Runnable resumeSyncs = injectOnGateways(simulation, GatewayServer::stallDisk);
             simulation.runForMs(WINDOW_MS);
