@@ -328,6 +328,15 @@ final class CommandGenerator {
         };
     }
 
+    /** Returns a change of the mode or the leverage, or the mass cancel that must precede most of those. */
+    EncodedMessage drawSettingChange() {
+        int marketId = drawMarketId(0);
+        return draws.pickOne(
+                Commands.encodeMassCancel(marketId, SideFilter.BOTH),
+                Commands.encodeMarginMode(marketId, draws.pickOne(MarginMode.ISOLATED, MarginMode.CROSS)),
+                Commands.encodeLeverage(marketId, draws.pickOne(0, 0, 1, 3, 10, 50)));
+    }
+
     /** Returns a mass quote, a command of its protection, or one that selects a cancel scope. */
     EncodedMessage drawMakerCommand() {
         int groupId = draws.distortInt(draws.pickOne(0, 0, 0, 15)) & 0xFF;

@@ -30,8 +30,9 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Runs the reference engine, the production engine, and a production twin that keeps restoring from its snapshots, and
- * fails at the first difference between them, or the first violated invariant of the production state.
+ * Runs the reference engine, the production engine, a production twin that keeps restoring from its snapshots, and an
+ * undisturbed one that gets no query, sweep or snapshot, since each of those can repair a stale cache. It fails at the first
+ * difference between them, or the first violated invariant of a production state.
  */
 final class ComparingExecutor implements BatchExecutor {
     private static final int CONTEXT_RECORDS = 6;
@@ -41,6 +42,7 @@ final class ComparingExecutor implements BatchExecutor {
     private final BatchExecutor reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
     private final ProductionExecutor production = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
     private final ProductionExecutor twin = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+    private final ProductionExecutor undisturbed = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
     private final int restoreIntervalBatches;
     private FrozenState frozenState;
     private List<byte[]> expectedChunks = List.of();
@@ -52,9 +54,10 @@ final class ComparingExecutor implements BatchExecutor {
     @Override
     public byte[] executeBatch(long position, long timeMs, byte[] inputs) {
         byte[] expected = reference.executeBatch(position, timeMs, inputs);
-        for (ProductionExecutor executor : List.of(production, twin)) {
+        for (ProductionExecutor executor : List.of(production, twin, undisturbed)) {
             String context =
-                    (executor == twin ? "restored twin" : "production") + " position=" + position + " timeMs=" + timeMs;
+                    (executor == twin ? "restored twin" : executor == production ? "production" : "undisturbed twin")
+                            + " position=" + position + " timeMs=" + timeMs;
             byte[] actual = executor.executeBatch(position, timeMs, inputs);
             if (!Arrays.equals(expected, actual)) {
                 throw new AssertionError(
@@ -63,6 +66,10 @@ final class ComparingExecutor implements BatchExecutor {
             assertThatCode(() -> EngineInspector.checkInvariants(executor.getEngine()))
                     .as("invariants of %s", context)
                     .doesNotThrowAnyException();
+            if (executor == undisturbed) {
+                // The search for pending work fills caches too.
+                continue;
+            }
             assertThat(executor.hasPendingWork())
                     .as("hasPendingWork of %s", context)
                     .isEqualTo(reference.hasPendingWork());
@@ -203,7 +210,8 @@ final class ComparingExecutor implements BatchExecutor {
     @Override
     public int getMinRulesVersion() {
         int expectedVersion = reference.getMinRulesVersion();
-        assertThat(List.of(production.getMinRulesVersion(), twin.getMinRulesVersion()))
+        assertThat(List.of(
+                        production.getMinRulesVersion(), twin.getMinRulesVersion(), undisturbed.getMinRulesVersion()))
                 .as("the earliest rules version")
                 .containsOnly(expectedVersion);
         return expectedVersion;
@@ -211,7 +219,7 @@ final class ComparingExecutor implements BatchExecutor {
 
     @Override
     public void setRulesVersion(int rulesVersion) {
-        List.of(reference, production, twin).forEach(executor -> executor.setRulesVersion(rulesVersion));
+        List.of(reference, production, twin, undisturbed).forEach(executor -> executor.setRulesVersion(rulesVersion));
     }
 
     @Override
@@ -219,6 +227,6 @@ final class ComparingExecutor implements BatchExecutor {
         if (frozenState != null) {
             frozenState.close();
         }
-        List.of(reference, production, twin).forEach(BatchExecutor::close);
+        List.of(reference, production, twin, undisturbed).forEach(BatchExecutor::close);
     }
 }

@@ -59,6 +59,9 @@ final class RandomHistory {
     /** Seeds from this value on also draw leverages, isolated margin and the terms of {@code PlaceStopOrder}. */
     static final long MARGIN_SEED_OFFSET = 20_000_000_000L;
 
+    /** Seeds from this value on have three traders, and at most one command in a batch, so that a check follows each command. */
+    static final long SINGLE_COMMAND_SEED_OFFSET = 40_000_000_000L;
+
     /** Seeds from this value on also draw the commands of market makers. */
     static final long MAKER_SEED_OFFSET = 3 * EXTENDED_SEED_OFFSET;
 
@@ -106,6 +109,7 @@ final class RandomHistory {
     private final OwnerCommandGenerator ownerGenerator;
     private final boolean hasMakers;
     private final boolean hasMargins;
+    private final boolean hasSingleCommands;
     private List<EncodedMessage> clockInputs = List.of();
     private int rulesVersion;
     private long position;
@@ -119,7 +123,8 @@ final class RandomHistory {
         this.draws = new Draws(seed);
         this.clockDraws = new Draws(~seed);
         this.clockStepProbability = clockDraws.pickOne(0.0, 0.0, 0.05);
-        this.isCalm = draws.drawChance(0.35);
+        this.hasSingleCommands = seed >= SINGLE_COMMAND_SEED_OFFSET;
+        this.isCalm = draws.drawChance(hasSingleCommands ? 0.7 : 0.35);
         this.generator = new CommandGenerator(draws, isCalm);
         this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
         this.executor = executor;
@@ -131,7 +136,7 @@ final class RandomHistory {
         this.hasMakers = seed >= MAKER_SEED_OFFSET;
         this.hasMargins = seed >= MARGIN_SEED_OFFSET;
         this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
-        this.bulkProbability = draws.pickOne(0.0, 0.0, 0.0, 0.015);
+        this.bulkProbability = hasSingleCommands ? 0 : draws.pickOne(0.0, 0.0, 0.0, 0.015);
     }
 
     void runBatches(int batchCount) {
@@ -149,7 +154,7 @@ final class RandomHistory {
                     ? draws.pickOne(0, 0, 1, 40, 250, 500)
                     : draws.pickOne(-300, 750, 1000, 1500, 10_000, 60_000);
             List<EncodedMessage> inputs = new ArrayList<>(drawClockInputs());
-            for (int count = draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
+            for (int count = hasSingleCommands ? 1 : draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
                 EncodedMessage input = ownerCount > 0 && draws.drawChance(0.2) ? drawOwnerInput() : drawInput();
                 sentInputs.add(input);
                 inputs.add(draws.corruptMessage(input));
@@ -200,11 +205,11 @@ final class RandomHistory {
         List<EncodedMessage> commands = new ArrayList<>();
         List<EncodedMessage> inputs = new ArrayList<>();
         int accountId = Limits.FEE_ACCOUNT_ID;
-        int maxIdGap = draws.pickOne(1, 1, 3, 200, 2000);
+        int maxIdGap = hasSingleCommands ? 1 : draws.pickOne(1, 1, 3, 200, 2000);
         // Idle accounts between the traders make each phase of a risk scan span batches.
         IntStream.range(2, maxIdGap > 3 ? draws.pickOne(600, 2400) : 0)
                 .forEach(id -> commands.add(Commands.encodeSetAccount(id, 0, 0)));
-        for (int count = draws.pickOne(3, 8, 8, 24, 24); count > 0; count--) {
+        for (int count = hasSingleCommands ? 3 : draws.pickOne(3, 8, 8, 24, 24); count > 0; count--) {
             accountId += draws.drawInt(1, maxIdGap);
             var client = new Client(clients.size() + 1, accountId, draws.pickOne(0, Limits.FIRST_WEB_SLOT, 65_535));
             clients.add(client);
@@ -322,7 +327,7 @@ final class RandomHistory {
                 : Limits.isOwnerKeyId(owner.keyId) && draws.drawChance(0.6)
                         ? ownerGenerator.drawSignedRequest(owner.accountId, timeMs, drawAccountId())
                         : ownerGenerator.drawCommand(owner.accountId, owner.keyId, drawAccountId());
-        return encodeRequests(sender, Collections.nCopies(draws.pickOne(1, 1, 1, 2), command));
+        return encodeRequests(sender, Collections.nCopies(hasSingleCommands ? 1 : draws.pickOne(1, 1, 1, 2), command));
     }
 
     private EncodedMessage drawInput() {
@@ -382,7 +387,7 @@ final class RandomHistory {
                 draws.drawChance(bulkProbability)
                         ? generator.drawBulkOrders(timeMs, draws.pickOne(40, 256, 256, 256, 257))
                         : Stream.generate(() -> drawTradingCommand(client))
-                                .limit(draws.pickOne(1, 1, 2, 3, 8))
+                                .limit(hasSingleCommands ? 1 : draws.pickOne(1, 1, 2, 3, 8))
                                 .toList());
     }
 
@@ -432,6 +437,9 @@ final class RandomHistory {
     }
 
     private EncodedMessage drawTradingCommand(Client client) {
+        if (hasSingleCommands && draws.drawChance(0.3)) {
+            return generator.drawSettingChange();
+        }
         if (hasMargins && draws.drawChance(position < 60 ? 0.4 : 0.08)) {
             return generator.drawMarginCommand();
         }
@@ -490,7 +498,7 @@ final class RandomHistory {
 
     private EncodedMessage drawAdminister() {
         List<EncodedMessage> commands = Stream.generate(this::drawAdminCommand)
-                .limit(draws.pickOne(0, 1, 1, 1, 2, 4))
+                .limit(hasSingleCommands ? 1 : draws.pickOne(0, 1, 1, 1, 2, 4))
                 .map(draws::corruptMessage)
                 .toList();
         return Commands.encodeAdminister(

@@ -61,6 +61,7 @@ public final class InvariantChecker {
             auditor.addRecord(Section.ACCOUNT, accounts.getAccount(accountId));
             checkAccount(accountId);
             checkMarginBounds(accountId);
+            checkEnvelopeBounds(accountId);
             checkMarginSettings(accountId);
         }
         checkEqual("changedIsolatedId", 0, state.marginSettings.changedIds.findIdFrom(0), IdSet.NO_ID);
@@ -319,6 +320,43 @@ public final class InvariantChecker {
                     maintenanceMargin,
                     AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
             checkEqual("maxGrossNotional", accountId, AccountRecord.MAX_GROSS_NOTIONAL.get(account), maxGrossNotional);
+        }
+    }
+
+    /** A bound is kept while marks move within their envelopes and orders use the reserved lots, so it must already cover both. */
+    private void checkEnvelopeBounds(int accountId) {
+        long account = accounts.getAccount(accountId);
+        if (MarginSums.isExact(account) || !state.marginSums.isCurrent(account)) {
+            return;
+        }
+        long minValue = 0;
+        long maxMaintenanceMargin = 0;
+        long reservedMargin = 0;
+        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+            int lots = PositionRecord.LOTS.get(position);
+            minValue += market.getNotional(lots, lots > 0 ? market.getMinMarkTicks() : market.getMaxMarkTicks())
+                    - PositionRecord.COST.get(position)
+                    - market.computeFundingPayment(position);
+            maxMaintenanceMargin += market.computeMaintenanceMargin(lots, market.getMaxMarkTicks());
+            reservedMargin = Math.min(
+                    reservedMargin
+                            + state.marginSettings.computeInitialMargin(
+                                    position,
+                                    market,
+                                    PositionRecord.RESERVED_LOTS.get(position),
+                                    market.getMaxMarkTicks()),
+                    EngineLimits.MAX_INITIAL_MARGIN);
+        }
+        checkAtMost("minPositionValue", accountId, AccountRecord.MIN_POSITION_VALUE.get(account), minValue);
+        checkAtMost(
+                "maxMaintenanceMargin",
+                accountId,
+                maxMaintenanceMargin,
+                AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
+        if (MarginSums.hasInitialMargin(account)) {
+            checkAtMost("reservedMargin", accountId, reservedMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
         }
     }
 

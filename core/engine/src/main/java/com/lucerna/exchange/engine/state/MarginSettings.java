@@ -129,6 +129,28 @@ public final class MarginSettings {
         return setting;
     }
 
+    /** Sets the leverage of a writable setting. It applies in both modes, so both accounts lose their cached initial margin. */
+    public void setLeverage(long setting, int leverage) {
+        MarginSettingRecord.LEVERAGE.set(setting, leverage);
+        MarginSums.discardInitialMargin(accounts.getAccount(MarginSettingRecord.ACCOUNT_ID.get(setting)));
+        if (hasIsolatedAccount(setting)) {
+            MarginSums.discardInitialMargin(getIsolatedAccount(setting));
+        }
+    }
+
+    /** Returns whether the account is a holder that has ever chosen isolated margin. */
+    public boolean hasIsolatedAccounts(int accountId) {
+        long setting = isIsolated(accountId) ? NO_RECORD : findFirstSetting(accountId);
+        while (setting != NO_RECORD && !hasIsolatedAccount(setting)) {
+            setting = findNextSetting(setting);
+        }
+        return setting != NO_RECORD;
+    }
+
+    private boolean hasIsolatedAccount(long setting) {
+        return accounts.hasRecord(MarginSettingRecord.ISOLATED_ID.get(setting));
+    }
+
     /** Returns one of the holder's settings, or no record. */
     public long findFirstSetting(int holderId) {
         return hasSettings(holderId)

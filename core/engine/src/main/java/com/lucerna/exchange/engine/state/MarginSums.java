@@ -211,7 +211,7 @@ public final class MarginSums {
     }
 
     /** Must follow a change of the account's leverage in any market. */
-    public static void discardInitialMargin(long account) {
+    static void discardInitialMargin(long account) {
         AccountRecord.SUMS_STAMP.set(account, AccountRecord.SUMS_STAMP.get(account) & ~HAS_INITIAL_MARGIN);
     }
 

@@ -7,7 +7,6 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MarginSettings;
-import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
@@ -68,7 +67,7 @@ public final class MarginCommands {
             return code == ResultCode.OK ? ResultCode.LIMIT_EXCEEDED : code;
         }
         setting = settings.claimSetting(accountId, market.id);
-        MarginSettingRecord.LEVERAGE.set(setting, leverage);
+        settings.setLeverage(setting, leverage);
         if (isIsolated) {
             // The position keeps its cash, and so its liquidation price.
             long cost = Math.abs(PositionRecord.COST.get(position));
@@ -77,7 +76,6 @@ public final class MarginCommands {
                     MarginSettings.computeInitialMargin(market, cost, oldLeverage)
                             - MarginSettings.computeInitialMargin(market, cost, leverage));
         }
-        MarginSums.discardInitialMargin(accounts.getAccount(settings.getTradingId(accountId, market.id)));
         events.emitMarginEvent(setting, MarginReason.SETTING, 0);
         return ResultCode.OK;
     }
