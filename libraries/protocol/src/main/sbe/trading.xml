@@ -924,6 +924,8 @@
     <field name="insuranceCapPpm" id="40" type="OptionalInt32" sinceVersion="4"/>
     <field name="insuranceWindowMs" id="41" type="OptionalInt64" sinceVersion="4"/>
     <field name="insuranceCap" id="42" type="OptionalInt64" sinceVersion="4"/>
+    <field name="maxEngineAccountId" id="60" type="OptionalInt32" sinceVersion="5"/>
+    <field name="maxEngineKeyId" id="61" type="OptionalInt32" sinceVersion="5"/>
   </sbe:message>
   <!-- keys are the unrevoked ones that CreateKey made. controls are the first 1,024 by (level, targetId) that restrict anything. -->
   <sbe:message name="OwnerReply" id="88" sinceVersion="4">

@@ -14,6 +14,7 @@ import org.agrona.DirectBuffer;
  * @param adminSequence that of the last administration, or -1 from an exchange that runs release 0.1.0
  * @param nextAccountId an id that no account has
  * @param areWithdrawalsPaused false from an operator of a schema version before 4
+ * @param maxEngineKeyId the highest id of a created key, or 0 before rules version 6, whose {@code maxKeyId} covers these
  */
 public record ExchangeStatistics(
         long position,
@@ -41,7 +42,8 @@ public record ExchangeStatistics(
         long epochLengthMs,
         long adminSequence,
         int nextAccountId,
-        boolean areWithdrawalsPaused) {
+        boolean areWithdrawalsPaused,
+        int maxEngineKeyId) {
     /** Returns the number of the next administration. Release 0.1.0 numbers it in Unix microseconds. */
     public long computeNextAdminSequence() {
         return adminSequence < 0 ? TimeUnit.MILLISECONDS.toMicros(timeMs) : adminSequence + 1;
@@ -75,6 +77,7 @@ public record ExchangeStatistics(
                 reply.epochLengthMs(),
                 reply.actingVersion() < ExchangeReplyDecoder.adminSequenceSinceVersion() ? -1 : reply.adminSequence(),
                 reply.nextAccountId() == 0 ? reply.maxAccountId() + 1 : reply.nextAccountId(),
-                reply.areWithdrawalsPaused() == Flag.YES);
+                reply.areWithdrawalsPaused() == Flag.YES,
+                reply.maxEngineKeyId());
     }
 }

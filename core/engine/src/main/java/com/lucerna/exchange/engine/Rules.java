@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine;
 
+import com.lucerna.exchange.protocol.Limits;
+
 /** Names each difference between rules versions. A flag of a released version never changes its value. */
 public record Rules(int version) {
     // Time and outages
@@ -33,6 +35,23 @@ public record Rules(int version) {
     /** Positions and dead-man switches have a limit. Earlier rules have too few keys and markets to need one. */
     public boolean limitsPositionRecords() {
         return version >= RulesVersion.V5;
+    }
+
+    /** Sub-accounts and created keys take their ids from a range of their own, and a sub-account keeps no deposit. */
+    public boolean separatesIdRanges() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** Returns the first account id or key id from {@code id} on that the administrator may assign. */
+    public int skipReservedIds(int id) {
+        if (separatesIdRanges() && Limits.isEngineId(id)) {
+            return Limits.LAST_ENGINE_ID + 1;
+        }
+        return Limits.isOwnerKeyId(id) ? Limits.LAST_OWNER_KEY_ID + 1 : id;
+    }
+
+    public boolean isReservedId(int id) {
+        return skipReservedIds(id) != id;
     }
 
     public boolean limitsAdminSequenceGap() {

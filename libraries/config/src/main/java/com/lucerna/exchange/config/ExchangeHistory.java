@@ -2,6 +2,7 @@ package com.lucerna.exchange.config;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,6 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param firstKeyId the same for API keys, whose secrets follow from their ids
  * @param revokedKeyIds the keys that were revoked before the last restore, separated by commas. Gateways refuse them, because
  *     the restored state may not. The file has this key only if there are any, so that an earlier release can read it otherwise.
+ * @param firstEngineAccountId the lowest id for a sub-account, or 0 if no lost history had rules version 6. The file omits a 0.
+ * @param firstEngineKeyId the same for the keys that owners create
  */
 public record ExchangeHistory(
         int formatVersion,
@@ -23,11 +26,14 @@ public record ExchangeHistory(
         long restoredAtMs,
         int firstAccountId,
         int firstKeyId,
-        String revokedKeyIds) {
+        String revokedKeyIds,
+        int firstEngineAccountId,
+        int firstEngineKeyId) {
     public static final ExchangeHistory ORIGINAL = new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0, 0, 0);
     public static final String FILE_NAME = "history.toml";
 
     private static final String REVOKED_KEY_IDS = "revoked_key_ids";
+    private static final List<String> OPTIONAL_ID_KEYS = List.of("first_engine_account_id", "first_engine_key_id");
     private static final long MAX_TIME_MS = 1L << 48;
 
     public ExchangeHistory {
@@ -38,7 +44,7 @@ public record ExchangeHistory(
     }
 
     public ExchangeHistory(int formatVersion, long historyId, long restoredAtMs, int firstAccountId, int firstKeyId) {
-        this(formatVersion, historyId, restoredAtMs, firstAccountId, firstKeyId, "");
+        this(formatVersion, historyId, restoredAtMs, firstAccountId, firstKeyId, "", 0, 0);
     }
 
     public Set<Integer> parseRevokedKeyIds() {
@@ -63,6 +69,7 @@ public record ExchangeHistory(
         }
         ObjectNode tree = TomlFiles.readTree(file);
         tree.putIfAbsent(REVOKED_KEY_IDS, tree.stringNode(""));
+        OPTIONAL_ID_KEYS.forEach(key -> tree.putIfAbsent(key, tree.numberNode(0)));
         return TomlFiles.convertTree(tree, ExchangeHistory.class, file.toString());
     }
 
@@ -71,6 +78,7 @@ public record ExchangeHistory(
         if (revokedKeyIds.isEmpty()) {
             tree.remove(REVOKED_KEY_IDS);
         }
+        OPTIONAL_ID_KEYS.stream().filter(key -> tree.get(key).asInt() == 0).forEach(tree::remove);
         TomlFiles.write(deployment.directory().resolve(FILE_NAME), tree);
     }
 }

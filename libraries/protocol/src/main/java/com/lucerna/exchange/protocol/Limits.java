@@ -24,6 +24,11 @@ public final class Limits {
     /** Also the highest key id. */
     public static final int MAX_ACCOUNT_ID = (1 << 26) - 1;
 
+    /** From rules version 6 on, only the engine assigns the ids from here to {@link #LAST_ENGINE_ID}: to sub-accounts and created keys. */
+    public static final int FIRST_ENGINE_ID = 16_000_000;
+
+    public static final int LAST_ENGINE_ID = 23_999_999;
+
     /** The registry assigns the account ids from here to {@link #LAST_OWNER_KEY_ID} to owner keys. Each such key has the id of its account. */
     public static final int FIRST_OWNER_KEY_ID = 40_000_000;
 
@@ -65,8 +70,8 @@ public final class Limits {
         return id >= FIRST_OWNER_KEY_ID && id <= LAST_OWNER_KEY_ID;
     }
 
-    /** Returns the first id from {@code id} on that is not reserved for an owner key. */
-    public static int skipOwnerKeyIds(int id) {
-        return isOwnerKeyId(id) ? LAST_OWNER_KEY_ID + 1 : id;
+    /** Returns whether an account id or key id is in the range for sub-accounts and created keys. */
+    public static boolean isEngineId(int id) {
+        return id >= FIRST_ENGINE_ID && id <= LAST_ENGINE_ID;
     }
 }

@@ -29,6 +29,7 @@ public final class RegistryJson {
             .addMixIn(ClusterRecord.class, OptionalSignature.class)
             .addMixIn(Announcement.class, OptionalAdoption.class)
             .addMixIn(Approval.class, OptionalAdoption.class)
+            .addMixIn(KeyChanges.class, OptionalEngineKeyId.class)
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -71,6 +72,13 @@ public final class RegistryJson {
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
         boolean adoptsState();
+    }
+
+    private interface OptionalEngineKeyId {
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
+        int maxEngineKeyId();
     }
 
     private interface OptionalSignature {

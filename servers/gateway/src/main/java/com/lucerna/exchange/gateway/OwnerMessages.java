@@ -42,20 +42,24 @@ final class OwnerMessages {
 
     /** Sets each {@code minId} of a message list, so that no id of a history that a restore has lost is used again. */
     static void setMinIds(MutableDirectBuffer buffer, int listOffset, int endOffset, ExchangeHistory history) {
+        // Rules version 6 ignores an id outside the engine's range, and version 5 accepts any above the lost ones.
+        int minKeyId = history.firstEngineKeyId() != 0 ? history.firstEngineKeyId() : history.firstKeyId();
+        int minAccountId =
+                history.firstEngineAccountId() != 0 ? history.firstEngineAccountId() : history.firstAccountId();
         for (int item = listOffset; item < endOffset; item = MessageList.getNextItemOffset(buffer, item)) {
             int templateId = Messages.getTemplateId(buffer, item + MessageList.LENGTH_BYTES);
             int blockOffset = item + MessageList.LENGTH_BYTES + Messages.HEADER_BYTES;
             int blockLength = MessageList.getMessageLength(buffer, item) - Messages.HEADER_BYTES;
             if (templateId == CreateKeyEncoder.TEMPLATE_ID && blockLength == CreateKeyEncoder.BLOCK_LENGTH) {
-                new CreateKeyEncoder().wrap(buffer, blockOffset).minId(history.firstKeyId());
+                new CreateKeyEncoder().wrap(buffer, blockOffset).minId(minKeyId);
             } else if (templateId == OwnerRequestEncoder.TEMPLATE_ID
                     && blockLength == OwnerRequestEncoder.BLOCK_LENGTH) {
-                new OwnerRequestEncoder().wrap(buffer, blockOffset).minId(history.firstKeyId());
+                new OwnerRequestEncoder().wrap(buffer, blockOffset).minId(minKeyId);
             } else if (templateId == CreateSubAccountEncoder.TEMPLATE_ID
                     && blockLength == CreateSubAccountEncoder.BLOCK_LENGTH) {
                 new CreateSubAccountEncoder()
                         .wrap(buffer, blockOffset)
-                        .minId(history.firstAccountId() <= Limits.MAX_ACCOUNT_ID ? history.firstAccountId() : 0);
+                        .minId(minAccountId <= Limits.MAX_ACCOUNT_ID ? minAccountId : 0);
             }
         }
     }

@@ -2,13 +2,16 @@ package com.lucerna.exchange.registry;
 
 import static com.lucerna.exchange.registry.RequestChecks.checkRange;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.KeyChanges;
 
 /** The revoked API keys and the highest issued one, as operators have reported them. The caller holds a transaction. */
 final class KeyTable {
-    /** The primary key of the only row of {@code issued_keys}. */
-    private static final int ROW_ID = 0;
+    /** The primary keys of the rows of {@code issued_keys}, one for each range of ids. */
+    private static final int ADMINISTRATOR_ROW_ID = 0;
+
+    private static final int ENGINE_ROW_ID = 1;
 
     private final JournaledTables tables;
 
@@ -18,8 +21,9 @@ final class KeyTable {
 
     /** Puts no row for what is already known, because every operator reports each change, and again when it replays it. */
     void addChanges(KeyChanges changes) {
-        if (changes.maxIssuedKeyId() > getMaxIssuedKeyId()) {
-            tables.putRow("issued_keys", ROW_ID, changes.maxIssuedKeyId());
+        int rowId = Limits.isEngineId(changes.maxIssuedKeyId()) ? ENGINE_ROW_ID : ADMINISTRATOR_ROW_ID;
+        if (changes.maxIssuedKeyId() > getMaxKeyId(rowId)) {
+            tables.putRow("issued_keys", rowId, changes.maxIssuedKeyId());
         }
         for (int keyId : changes.revokedKeyIds()) {
             checkRange("keyId", keyId, 1, Integer.MAX_VALUE);
@@ -31,11 +35,12 @@ final class KeyTable {
 
     KeyChanges getChanges() {
         return new KeyChanges(
-                getMaxIssuedKeyId(),
-                tables.queryRows(row -> row.getInt(1), "SELECT key_id FROM revoked_keys ORDER BY key_id"));
+                getMaxKeyId(ADMINISTRATOR_ROW_ID),
+                tables.queryRows(row -> row.getInt(1), "SELECT key_id FROM revoked_keys ORDER BY key_id"),
+                getMaxKeyId(ENGINE_ROW_ID));
     }
 
-    private int getMaxIssuedKeyId() {
-        return Math.toIntExact(tables.queryLong("SELECT max_key_id FROM issued_keys"));
+    private int getMaxKeyId(int rowId) {
+        return Math.toIntExact(tables.queryLong("SELECT max_key_id FROM issued_keys WHERE row_id = ?", rowId));
     }
 }

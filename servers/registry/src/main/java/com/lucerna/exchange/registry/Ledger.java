@@ -92,6 +92,10 @@ final class Ledger {
                 .orElse(new Wallet(accountId, 0, 0));
     }
 
+    boolean hasWallet(int accountId) {
+        return tables.queryLong("SELECT count(*) FROM wallets WHERE account_id = ?", accountId) > 0;
+    }
+
     FundingReceipt fundAccounts(FundingRequest request) {
         checkRange("number of grants", request.grants().size(), 1, FundingRequest.MAX_GRANT_COUNT);
         byte[] message = request.encodeMessage(genesis.exchangeId());

@@ -10,6 +10,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.registry.journal.JournalEntry;
 import com.lucerna.exchange.registry.journal.JournalHead;
@@ -31,7 +32,9 @@ import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.OwnerDepositRequest;
 import com.lucerna.exchange.settlement.OwnerFundingRequest;
+import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
@@ -234,10 +237,28 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public FundingReceipt fundAccounts(FundingRequest request) {
+        request.grants().stream()
+                .map(Grant::accountId)
+                .filter(Limits::isEngineId)
+                .distinct()
+                .forEach(this::checkEngineId);
         return computeInTransaction(() -> {
             request.grants().stream().mapToInt(Grant::accountId).max().ifPresent(accountIdLimit::checkDeposit);
             return ledger.fundAccounts(request);
         });
+    }
+
+    /** The engine's range has no wallets, except for the ids that were in use before it was reserved. */
+    private void checkEngineId(int accountId) {
+        if (!computeReadOnly(() -> ledger.hasWallet(accountId))
+                && balances.findProof(accountId)
+                        .filter(proof -> proof.ownerId() == accountId)
+                        .isEmpty()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST,
+                    "accountId=" + accountId + " is in [" + Limits.FIRST_ENGINE_ID + ", " + Limits.LAST_ENGINE_ID
+                            + "], which is reserved for sub-accounts; fund the owner, and transfer from its account");
+        }
     }
 
     @Override

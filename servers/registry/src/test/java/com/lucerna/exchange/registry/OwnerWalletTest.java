@@ -52,6 +52,18 @@ class OwnerWalletTest {
     }
 
     @Test
+    void noWalletIsFundedInTheRangeOfSubAccounts() {
+        RegistryFixture.registerRulesVersion(registry, 1, 6);
+
+        for (int accountId : List.of(Limits.FIRST_ENGINE_ID, Limits.LAST_ENGINE_ID)) {
+            assertRefused(
+                    RefusalCode.INVALID_REQUEST,
+                    () -> registry.fundAccounts(FundingRequest.createSignedRequest(
+                            EXCHANGE_ID, 1, List.of(new Grant(accountId, 1, 0)), ADMINISTRATOR_KEY)));
+        }
+    }
+
+    @Test
     void onlyTheOwnerKeyDepositsAndEachRequestExecutesOnce() {
         assertThat(fundOwner(1, OWNER))
                 .isEqualTo(new Wallet(ACCOUNT_ID, 3 * MIN_AMOUNT, 0))

@@ -23,10 +23,8 @@ import org.junit.jupiter.api.Test;
 final class AdministrationScenarioTest extends ScenarioSupport {
     @Test
     void listsSparseAccountsInPages() {
-        int reservedCount = Limits.LAST_OWNER_KEY_ID + 1 - Limits.FIRST_OWNER_KEY_ID;
         List<Integer> accountIds = IntStream.rangeClosed(1, 1_002)
-                .map(index -> index * 45_000)
-                .mapToObj(id -> id < Limits.FIRST_OWNER_KEY_ID ? id : id + reservedCount)
+                .mapToObj(index -> index * 15_000 + (index > 500 ? Limits.LAST_ENGINE_ID : 0))
                 .toList();
         driver.createTraders(accountIds, 7);
 

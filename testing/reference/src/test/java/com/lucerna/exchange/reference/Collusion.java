@@ -122,7 +122,8 @@ final class Collusion implements AutoCloseable {
                 Commands.encodeIssueKey(MANAGER_KEY_ID, colluderIds.getFirst(), OwnerCommands.OWNER_SCOPES));
         driver.logInKey(MANAGER_KEY_ID, false);
         for (int id = MANAGER_KEY_ID + 1; id <= MANAGER_KEY_ID + 2; id++) {
-            driver.sendCommand(MANAGER_KEY_ID, OwnerCommands.encodeCreateSubAccount("a" + id, id));
+            EncodedMessage creation = OwnerCommands.encodeCreateSubAccount("a" + id, id);
+            driver.createWithSequentialIds(() -> driver.sendCommand(MANAGER_KEY_ID, creation));
             driver.administerExchange(Commands.encodeIssueKey(id, id, ExchangeDriver.TRADER_SCOPES));
             driver.logInKey(id, false);
             colluderIds.add(id);

@@ -239,10 +239,12 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
         applyParameters();
         driver.administerExchange(Commands.encodeIssueKey(20, A, OwnerCommands.OWNER_SCOPES));
         driver.logInKey(20, false);
-        driver.sendCommand(20, OwnerCommands.encodeCreateSubAccount("second", 30));
-        driver.administerExchange(Commands.encodeIssueKey(30, 30, ExchangeDriver.TRADER_SCOPES));
+        int subAccountId = (int) driver.sendCommand(20, OwnerCommands.encodeCreateSubAccount("second", 0))
+                .value();
+        driver.administerExchange(Commands.encodeIssueKey(30, subAccountId, ExchangeDriver.TRADER_SCOPES));
         driver.logInKey(30, false);
-        driver.depositCash(30, convertToCash(10_000));
+        driver.depositCash(A, convertToCash(10_000));
+        driver.sendCommand(20, OwnerCommands.encodeTransfer(A, subAccountId, convertToCash(10_000), ""));
         isolateMarket(A, 2);
         isolateMarket(30, 2);
         executeTrade(A, B, 6, 100);

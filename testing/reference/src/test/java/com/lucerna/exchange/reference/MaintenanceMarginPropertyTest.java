@@ -142,10 +142,12 @@ final class MaintenanceMarginPropertyTest {
     private void createSubAccount() {
         driver.administerExchange(Commands.encodeIssueKey(MANAGER_KEY_ID, OWNER_ID, OwnerCommands.OWNER_SCOPES));
         driver.logInKey(MANAGER_KEY_ID, false);
-        driver.sendCommand(MANAGER_KEY_ID, OwnerCommands.encodeCreateSubAccount("bot", SUB_ACCOUNT_ID));
-        driver.sendCommand(
-                MANAGER_KEY_ID,
-                OwnerCommands.encodeCreateKey(SUB_ACCOUNT_ID, OwnerCommands.READ_AND_TRADE_SCOPES, SUB_ACCOUNT_ID));
+        driver.createWithSequentialIds(() -> {
+            driver.sendCommand(MANAGER_KEY_ID, OwnerCommands.encodeCreateSubAccount("bot", SUB_ACCOUNT_ID));
+            driver.sendCommand(
+                    MANAGER_KEY_ID,
+                    OwnerCommands.encodeCreateKey(SUB_ACCOUNT_ID, OwnerCommands.READ_AND_TRADE_SCOPES, SUB_ACCOUNT_ID));
+        });
         driver.logInKey(SUB_ACCOUNT_ID, false);
     }
 

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Accounts that use more markets than rules version 4 has. The reference engine throws on an overflow. */
 final class ManyMarketsTest {
     private static final int BUYER = Limits.MAX_ACCOUNT_ID;
-    private static final int SELLER = (1 << 24) + 2;
+    private static final int SELLER = (1 << 25) + 2;
     private static final long MAX_LOTS = 1 << 23;
     private static final long MAX_TICKS = 1 << 30;
 

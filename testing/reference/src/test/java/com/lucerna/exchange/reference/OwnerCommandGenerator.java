@@ -64,14 +64,14 @@ final class OwnerCommandGenerator {
                         draws.drawChance(0.85)
                                 ? "a" + draws.drawInt(0, 3)
                                 : draws.pickOne("", "owner", "owner2", "1a", "a b", "a\0b", "Z-_".repeat(8)),
-                        draws.pickOne(0, 0, 0, 0, -1, 70_000, 67_108_864));
+                        draws.pickOne(0, 0, 0, 0, -1, 70_000, 16_000_100, 23_999_999, 67_108_864));
             case 1 ->
                 OwnerCommands.encodeCreateKey(
                         accountId,
                         draws.drawChance(0.8)
                                 ? OwnerCommands.READ_AND_TRADE_SCOPES
                                 : draws.pickOne(0, 0b100011, draws.drawInt(0, 255)),
-                        draws.pickOne(0, 0, 0, 0, -1, 5_000, 67_108_864));
+                        draws.pickOne(0, 0, 0, 0, -1, 5_000, 16_000_100, 23_999_999, 67_108_864));
             case 2, 4, 5 -> drawTransfer(ownerId, accountId);
             case 3, 6 -> drawTransfer(accountId, drawId(accountIds, otherId));
             case 7 -> OwnerCommands.encodeDeleteKey(draws.pickOne(keyId, otherId));

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -44,8 +45,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Sub-accounts, risk controls and fee tiers. A owns two sub-accounts with 1,000 each, whose keys have their ids. */
 final class OwnerScenarioTest extends ScenarioSupport {
     private static final int MANAGER_KEY = 10;
-    private static final int FIRST = 11;
-    private static final int SECOND = 12;
+    private static final int FIRST = Limits.FIRST_ENGINE_ID;
+    private static final int SECOND = FIRST + 1;
 
     @BeforeEach
     void createOwner() {
@@ -126,7 +127,7 @@ final class OwnerScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0, 1", "3, 11, 1", "3, 0, 0"})
+    @CsvSource({"1, 0, 1", "3, " + FIRST + ", 1", "3, 0, 0"})
     void cancelsOnDisconnectOnlyIfTheSessionCanTrade(int scopes, int subAccountId, int expectedOrderCount) {
         placeOrder(A, Side.BUY, 1, 96);
         int keyId = (int) sendAsManager(encodeCreateKey(A, scopes, 0)).value();
@@ -214,7 +215,7 @@ final class OwnerScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"OWNER, 2, 3", "ACCOUNT, 11, 2", "KEY, 11, 1"})
+    @CsvSource({"OWNER, 2, 3", "ACCOUNT, " + FIRST + ", 2", "KEY, " + FIRST + ", 1"})
     void blocksUntilARiskKeyUnblocks(RiskLevel level, int targetId, int expectedCancelCount) {
         executeTrade(FIRST, B, 5, 100);
         placeSellStop(FIRST, 5, 98);

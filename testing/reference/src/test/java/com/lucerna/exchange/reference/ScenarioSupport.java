@@ -93,7 +93,11 @@ abstract class ScenarioSupport {
             ExchangeReplyDecoder exchange = closedDriver.queryExchange();
             long equitySum = 0;
             Map<Integer, Long> netLots = new TreeMap<>();
-            for (int accountId = 0; accountId <= exchange.maxAccountId(); accountId++) {
+            for (int accountId : IntStream.concat(
+                            IntStream.rangeClosed(0, exchange.maxAccountId()),
+                            IntStream.rangeClosed(Limits.FIRST_ENGINE_ID, exchange.maxEngineAccountId()))
+                    .distinct()
+                    .toArray()) {
                 if (executor.answerQuery(accountId, Queries.ACCOUNT).createDecoder()
                         instanceof AccountReplyDecoder account) {
                     equitySum += account.equity();

@@ -174,7 +174,7 @@ final class WindowHistory {
             }
         }
         if (controls != null) {
-            controls.createSubAccounts(traderCount, accountCount - traderCount);
+            driver.createWithSequentialIds(() -> controls.createSubAccounts(traderCount, accountCount - traderCount));
         }
         for (int index = 0; index < accountCount; index++) {
             ordersByAccountId.put(FIRST_ACCOUNT_ID + index, new ArrayList<>());

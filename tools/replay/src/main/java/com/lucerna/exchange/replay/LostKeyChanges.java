@@ -3,6 +3,7 @@ package com.lucerna.exchange.replay;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.replication.state.StateMachine;
@@ -29,6 +30,7 @@ final class LostKeyChanges {
     private final PrintWriter out;
     private final Set<Integer> revokedKeyIds;
     private int maxIssuedKeyId;
+    private int maxEngineKeyId;
 
     /** The last position that was replayed from the current archive, or the source's if that is later. */
     private long searchedPosition;
@@ -37,7 +39,8 @@ final class LostKeyChanges {
         this.sourcePosition = sourcePosition;
         this.out = out;
         revokedKeyIds = new HashSet<>(registered.revokedKeyIds());
-        maxIssuedKeyId = registered.maxIssuedKeyId();
+        addChange(registered.maxIssuedKeyId(), /* isRevoked= */ false);
+        addChange(registered.maxEngineKeyId(), /* isRevoked= */ false);
     }
 
     /** Reads the administrator's records, the archives, and the operators from {@code firstGeneration} on. */
@@ -62,7 +65,7 @@ final class LostKeyChanges {
                 searchArchive(name, epoch -> ReplaySource.openProvidedSource(deployment, name, epoch));
             }
         }
-        return new KeyChanges(maxIssuedKeyId, List.copyOf(revokedKeyIds));
+        return new KeyChanges(maxIssuedKeyId, List.copyOf(revokedKeyIds), maxEngineKeyId);
     }
 
     /**
@@ -149,7 +152,11 @@ final class LostKeyChanges {
     }
 
     private void addChange(int keyId, boolean isRevoked) {
-        maxIssuedKeyId = Math.max(maxIssuedKeyId, keyId);
+        if (Limits.isEngineId(keyId)) {
+            maxEngineKeyId = Math.max(maxEngineKeyId, keyId);
+        } else {
+            maxIssuedKeyId = Math.max(maxIssuedKeyId, keyId);
+        }
         if (isRevoked) {
             revokedKeyIds.add(keyId);
         }

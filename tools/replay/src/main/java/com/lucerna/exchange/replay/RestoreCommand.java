@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
@@ -168,23 +169,45 @@ public final class RestoreCommand extends OfflineCommand {
         }
         KeyChanges keys = new LostKeyChanges(registeredKeys, state.getPosition(), out)
                 .collectChanges(deployment, cluster.generation());
+        // Before rules version 6, one sequence of ids runs through the engine's range.
+        boolean hasEngineRange = new Rules(state.getRulesVersion()).separatesIdRanges();
+        int maxLostKeyId = Math.max(keys.maxIssuedKeyId(), hasEngineRange ? 0 : keys.maxEngineKeyId());
         var history = new ExchangeHistory(
                 Deployment.FORMAT_VERSION,
                 Objects.requireNonNullElse(historyId, derivedId),
                 Instant.now().toEpochMilli(),
                 Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
-                Math.max(previous.firstKeyId(), Math.max(report.maxKeyId(), keys.maxIssuedKeyId()) + 1)
-                        + SKIPPED_ID_COUNT,
+                Math.max(previous.firstKeyId(), Math.max(report.maxKeyId(), maxLostKeyId) + 1) + SKIPPED_ID_COUNT,
                 Stream.concat(previous.parseRevokedKeyIds().stream(), keys.revokedKeyIds().stream())
                         .distinct()
                         .sorted()
                         .map(String::valueOf)
-                        .collect(Collectors.joining(",")));
+                        .collect(Collectors.joining(",")),
+                skipEngineIds(
+                        hasEngineRange,
+                        previous.firstEngineAccountId(),
+                        report.maxEngineAccountId(),
+                        report.maxAccountId()),
+                skipEngineIds(
+                        hasEngineRange,
+                        previous.firstEngineKeyId(),
+                        report.maxEngineKeyId(),
+                        keys.maxEngineKeyId(),
+                        report.maxKeyId()));
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
                     .stageServers(location, targetIds, report.verifiedEpoch(), registered, lostAbort);
             finishRestore(transaction, transaction.commitRestore(formatArguments(), summary, history), out);
         }
+    }
+
+    /** Returns the first id of the engine's range that no lost history has used, or 0 if none can have used that range. */
+    static int skipEngineIds(boolean hasEngineRange, int... usedIds) {
+        int maxId = IntStream.of(usedIds)
+                .filter(Limits::isEngineId)
+                .max()
+                .orElse(hasEngineRange ? Limits.FIRST_ENGINE_ID : 0);
+        return maxId == 0 ? 0 : Math.min(maxId + 1 + SKIPPED_ID_COUNT, Limits.LAST_ENGINE_ID);
     }
 
     private static void finishRestore(RestoreTransaction transaction, PendingRestore pending, PrintWriter out) {

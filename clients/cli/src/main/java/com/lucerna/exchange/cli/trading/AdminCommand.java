@@ -12,6 +12,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.protocol.ApiKey;
@@ -73,8 +74,9 @@ public final class AdminCommand implements Subcommand {
         }
 
         final String addKey(ExchangeStatistics statistics, int accountId, AdminCommands commands) {
-            int keyId = Limits.skipOwnerKeyIds(
-                    Math.max(statistics.maxKeyId() + 1, loadHistory().firstKeyId()));
+            int keyId = new Rules(statistics.rulesVersion())
+                    .skipReservedIds(
+                            Math.max(statistics.maxKeyId() + 1, loadHistory().firstKeyId()));
             commands.issueKey(
                     keyId, accountId, scopes.isEmpty() ? Set.of(Scope.READ, Scope.TRADE) : Set.copyOf(scopes));
             ApiKey key = DeploymentClients.deriveApiKey(deploymentOption.loadDeployment(), keyId);
@@ -113,7 +115,7 @@ public final class AdminCommand implements Subcommand {
             int accountId = Math.max(
                     statistics.nextAccountId(),
                     firstAccountId > statistics.maxAccountId() && firstAccountId <= EngineLimits.MAX_ID
-                            ? Limits.skipOwnerKeyIds(firstAccountId)
+                            ? new Rules(statistics.rulesVersion()).skipReservedIds(firstAccountId)
                             : 0);
             return addKey(statistics, accountId, commands.setAccount(accountId, 0, 0));
         }
@@ -167,8 +169,10 @@ public final class AdminCommand implements Subcommand {
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
             // The record precedes the command, whose outcome may stay unknown. The engine rejects all other ids.
-            if (revokedKeyId > Limits.ADMIN_KEY_ID
-                    && revokedKeyId <= client.getStatistics().maxKeyId()) {
+            ExchangeStatistics statistics = client.getStatistics();
+            int maxKeyId =
+                    Math.max(statistics.maxKeyId(), Limits.isEngineId(revokedKeyId) ? statistics.maxEngineKeyId() : 0);
+            if (revokedKeyId > Limits.ADMIN_KEY_ID && revokedKeyId <= maxKeyId) {
                 recordRevocation();
             }
             commands.revokeKey(revokedKeyId);

@@ -71,6 +71,16 @@ public final class IdSet {
         return NO_ID;
     }
 
+    /** Returns the lowest id from {@code minId} on that the set lacks. It reads one word for each 64 ids that it skips. */
+    public int findUnusedIdFrom(int minId) {
+        int id = minId;
+        long unusedBits;
+        while ((unusedBits = ~UnsafeApi.getLong(getWord(0, id)) >>> id) == 0) {
+            id = (id | (Long.SIZE - 1)) + 1;
+        }
+        return id + Long.numberOfTrailingZeros(unusedBits);
+    }
+
     private long getWord(int level, int bit) {
         return levelAddresses[level] + (long) (bit >>> WORD_SHIFT) * Long.BYTES;
     }

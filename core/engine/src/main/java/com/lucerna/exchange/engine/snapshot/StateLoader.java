@@ -22,9 +22,9 @@ import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.StopSideRecord;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.QuoteLimits;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Fills an empty state from chunks and rebuilds its indexes. The state digest vouches for the content, so the checks here
@@ -35,6 +35,7 @@ public final class StateLoader implements AutoCloseable {
     private final ChunkBuffer buffer = new ChunkBuffer();
     private final SharedTasks sharedTasks = new SharedTasks();
     private final OrderLoader orderLoader;
+    private final IntArrayList createdKeyIds = new IntArrayList();
     private int nextChunkIndex;
     private Section lastSection = Section.EXCHANGE;
 
@@ -56,6 +57,9 @@ public final class StateLoader implements AutoCloseable {
         }
         if (section.compareTo(Section.OPEN_ORDER) > 0 && lastSection.compareTo(Section.OPEN_ORDER) <= 0) {
             orderLoader.finishOpenOrders();
+        }
+        if (section.compareTo(Section.KEY) > 0 && lastSection.compareTo(Section.KEY) <= 0) {
+            createdKeyIds.forEachInt(this::indexCreatedKey);
         }
         if (section == Section.OPEN_ORDER) {
             orderLoader.addOpenOrders(chunk, offset, length);
@@ -184,15 +188,19 @@ public final class StateLoader implements AutoCloseable {
         int accountId = KeyRecord.ACCOUNT_ID.get(source);
         buffer.checkField(Sessions.isValidKeyId(keyId) && keyId > state.sessions.getMaxKeyId(), "keyId", keyId);
         buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
-        int creatorKeyId = KeyRecord.CREATOR_KEY_ID.get(source);
-        buffer.checkField(
-                creatorKeyId == 0
-                        || Limits.isOwnerKeyId(creatorKeyId)
-                        || state.sessions.findKey(creatorKeyId) != NO_RECORD,
-                "creatorKeyId",
-                creatorKeyId);
-        KeyRecord.CODEC.copyFields(source, state.sessions.createKey(keyId, accountId, KeyRecord.SCOPES.get(source)));
-        state.owners.indexKey(source);
+        long key = state.sessions.createKey(keyId, accountId, KeyRecord.SCOPES.get(source));
+        KeyRecord.CODEC.copyFields(source, key);
+        if (KeyRecord.CREATOR_KEY_ID.get(source) != 0) {
+            createdKeyIds.addInt(keyId);
+        }
+    }
+
+    /** A key can have a lower id than its creator, so this follows the last key. */
+    private void indexCreatedKey(int keyId) {
+        long key = state.sessions.findKey(keyId);
+        int creatorKeyId = KeyRecord.CREATOR_KEY_ID.get(key);
+        buffer.checkField(state.sessions.findKey(creatorKeyId) != NO_RECORD, "creatorKeyId", creatorKeyId);
+        state.owners.indexKey(key);
     }
 
     private void loadSession(long source) {

@@ -9,7 +9,6 @@ import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.memory.WorkerPool;
-import com.lucerna.exchange.protocol.Limits;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,8 @@ public final class AccountState {
 
     /** Includes the isolated accounts. */
     public final IdSet ids;
+
+    public final AssignedIds assignedIds;
     /** For each scan level, the accounts of that level or a lower one. */
     private final IdSet[] idsUpToLevel = new IdSet[ScanLevels.IDLE];
 
@@ -47,8 +48,6 @@ public final class AccountState {
     /** This count and the next id leave out the isolated accounts. */
     private int accountCount;
 
-    private int maxAssignedId;
-
     private int maxAccountId = -1;
 
     /** The pages of the table that hold an account. */
@@ -59,6 +58,7 @@ public final class AccountState {
         extensions = new Table(store, AccountExtensionRecord.LAYOUT, EngineLimits.MAX_ISOLATED_ID + 1);
         positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
         ids = new IdSet(store, "account ids", EngineLimits.MAX_ISOLATED_ID);
+        assignedIds = new AssignedIds(ids);
         Arrays.setAll(idsUpToLevel, _ -> new IdSet(store, "scanned account ids", EngineLimits.MAX_ISOLATED_ID));
         this.startsIdle = startsIdle;
         nonzeroPositionCount = new Counter(store);
@@ -120,9 +120,7 @@ public final class AccountState {
         long account = MarginSettings.isIsolated(accountId)
                 ? table.claimDistantRecord(accountId + 1)
                 : addAccountRecord(accountId);
-        ids.addId(accountId);
-        maxAssignedId = Math.max(
-                maxAssignedId, accountId > EngineLimits.MAX_ID || Limits.isOwnerKeyId(accountId) ? 0 : accountId);
+        assignedIds.addId(accountId);
         AccountRecord.EXISTS.set(account, 1);
         AccountRecord.ACCOUNT_ID.set(account, accountId);
         AccountRecord.SCAN_LEVEL.set(account, ScanLevels.IDLE);
@@ -158,11 +156,6 @@ public final class AccountState {
 
     public long getInsuranceClaim(long account) {
         return AccountExtensionRecord.INSURANCE_CLAIM.get(getExtension(AccountRecord.ACCOUNT_ID.get(account)));
-    }
-
-    /** Returns the highest account id that is not reserved for owner keys. */
-    public int getMaxAssignedId() {
-        return maxAssignedId;
     }
 
     public int getAccountCount() {

@@ -239,9 +239,9 @@ public final class ExchangeState implements Cloneable {
     /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
     public int findNextAccountId() {
         int accountId = Math.min(
-                Limits.skipOwnerKeyIds(accounts.getMaxAssignedId() + 1),
+                rules.skipReservedIds(accounts.assignedIds.getMaxId(rules) + 1),
                 rules.getIdLimits().maxId());
-        while (accounts.hasAccount(accountId) || Limits.isOwnerKeyId(accountId)) {
+        while (accounts.hasAccount(accountId) || rules.isReservedId(accountId)) {
             accountId--;
         }
         return accountId;

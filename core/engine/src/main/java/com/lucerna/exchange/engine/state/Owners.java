@@ -199,10 +199,8 @@ public final class Owners {
         }
     }
 
-    /** A snapshot has an owner key after the keys that it created. */
     private int getCreatorAccountId(long key) {
-        int creatorKeyId = KeyRecord.CREATOR_KEY_ID.get(key);
-        return Limits.isOwnerKeyId(creatorKeyId) ? creatorKeyId : getAccountId(RiskLevel.KEY, creatorKeyId);
+        return getAccountId(RiskLevel.KEY, KeyRecord.CREATOR_KEY_ID.get(key));
     }
 
     /** Returns the records of an owner's sub-accounts, by account id. */

@@ -7,13 +7,13 @@ import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
-import com.lucerna.exchange.protocol.Limits;
 
 /** API keys and their sessions. */
 public final class Sessions {
     public final Table keys;
     public final Table publicKeys;
     public final IdSet keyIds;
+    public final AssignedIds assignedKeyIds;
     public final Table table;
     public final StoredResults results;
 
@@ -22,7 +22,6 @@ public final class Sessions {
 
     private final long sessionsAddress;
     private int keyCount;
-    private int maxAssignedKeyId;
     /** Whether a key has ever had the risk or manage scope. */
     boolean hasOwnerScopes;
 
@@ -33,6 +32,7 @@ public final class Sessions {
         table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_SESSIONS);
         publicKeys = new Table(store, PublicKeyRecord.LAYOUT, EngineLimits.MAX_ID);
         keyIds = new IdSet(store, "key ids", EngineLimits.MAX_ID);
+        assignedKeyIds = new AssignedIds(keyIds);
         results = new StoredResults(store);
         connectedIds = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_SESSIONS));
         sessionsAddress = table.getAddress();
@@ -55,9 +55,8 @@ public final class Sessions {
         KeyRecord.KEY_ID.set(key, keyId);
         KeyRecord.ACCOUNT_ID.set(key, accountId);
         KeyRecord.SCOPES.set(key, scopes);
-        keyIds.addId(keyId);
+        assignedKeyIds.addId(keyId);
         keyCount++;
-        maxAssignedKeyId = Math.max(maxAssignedKeyId, Limits.isOwnerKeyId(keyId) ? 0 : keyId);
         hasOwnerScopes |= (scopes & (KeyRecord.RISK_SCOPE | KeyRecord.MANAGE_SCOPE)) != 0;
         return key;
     }
@@ -73,11 +72,6 @@ public final class Sessions {
         PublicKeyRecord.KEY_ID.set(record, KeyRecord.KEY_ID.get(key));
         KeyRecord.PUBLIC_KEY.set(key, publicKeys.getIndex(record));
         return record;
-    }
-
-    /** Returns the highest key id that is not reserved for owner keys. */
-    public int getMaxAssignedKeyId() {
-        return maxAssignedKeyId;
     }
 
     public int getKeyCount() {

@@ -21,7 +21,6 @@ import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.OutputRecord;
@@ -176,7 +175,7 @@ final class Administration {
                 SetAccountDecoder.accountIdId(), state.getRules().getIdLimits().isValidAccountId(command.accountId()));
         checkField(
                 SetAccountDecoder.accountIdId(),
-                !Limits.isOwnerKeyId(command.accountId()) || state.accounts.hasAccount(command.accountId()));
+                !state.getRules().isReservedId(command.accountId()) || state.accounts.hasAccount(command.accountId()));
         // An owner may have taken the id that the administrator chose for another trader.
         return state.owners.isSubAccount(command.accountId())
                 ? ResultCode.ALREADY_EXISTS

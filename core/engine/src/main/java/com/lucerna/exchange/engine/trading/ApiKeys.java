@@ -4,14 +4,13 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
 
 import com.lucerna.exchange.engine.KeyListener;
-import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -41,7 +40,8 @@ final class ApiKeys {
     ResultCode issueKey(IssueKeyDecoder command) {
         checkField(
                 IssueKeyDecoder.keyIdId(),
-                state.getRules().getIdLimits().isValidKeyId(command.keyId()) && !Limits.isOwnerKeyId(command.keyId()));
+                state.getRules().getIdLimits().isValidKeyId(command.keyId())
+                        && !state.getRules().isReservedId(command.keyId()));
         checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         if (state.sessions.findKey(command.keyId()) != NO_RECORD) {
             return ResultCode.ALREADY_EXISTS;
@@ -69,9 +69,12 @@ final class ApiKeys {
         int grantableScopes = SessionRecord.SCOPES.get(session)
                 & (KeyRecord.READ_SCOPE | KeyRecord.TRADE_SCOPE | (accountId == ownerId ? KeyRecord.RISK_SCOPE : 0));
         checkField(CreateKeyDecoder.scopesId(), scopes != 0 && (scopes & ~grantableScopes) == 0);
-        int keyId = Limits.skipOwnerKeyIds(Math.max(state.sessions.getMaxAssignedKeyId() + 1, minId));
+        Rules rules = state.getRules();
+        int keyId = rules.separatesIdRanges()
+                ? state.sessions.assignedKeyIds.findUnusedEngineId(minId)
+                : rules.skipReservedIds(Math.max(state.sessions.assignedKeyIds.getMaxId(rules) + 1, minId));
         boolean hasOwnerKey = state.owners.hasOwnerKey(ownerId);
-        if (keyId > (hasOwnerKey ? OwnerKeyQuotas.MAX_ASSIGNED_ID : EngineLimits.MAX_ID)
+        if (keyId > OwnerKeyQuotas.getMaxAssignedId(rules, hasOwnerKey)
                 || MemberRecord.CREATED_KEY_COUNT.get(state.owners.getMember(ownerId))
                         >= (hasOwnerKey ? OwnerKeyQuotas.MAX_CREATED_KEYS : MAX_CREATED_KEYS_PER_OWNER)
                 || state.owners.listCreatedKeys(ownerId).count() >= MAX_UNREVOKED_KEYS_PER_OWNER) {

@@ -3,8 +3,8 @@ package com.lucerna.exchange.engine.trading;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
 
+import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.IdempotencyTable;
@@ -119,12 +119,10 @@ final class OwnerCommands {
                 return ResultCode.ALREADY_EXISTS;
             }
         }
-        int accountId = command.minId() > state.accounts.getMaxAssignedId()
-                ? Limits.skipOwnerKeyIds(command.minId())
-                : state.findNextAccountId();
+        int accountId = findSubAccountId(command.minId());
         boolean hasOwnerKey = owners.hasOwnerKey(ownerId);
         if (subAccounts.length >= (hasOwnerKey ? OwnerKeyQuotas.MAX_SUB_ACCOUNTS : MAX_SUB_ACCOUNTS)
-                || accountId > (hasOwnerKey ? OwnerKeyQuotas.MAX_ASSIGNED_ID : EngineLimits.MAX_ID)) {
+                || accountId > OwnerKeyQuotas.getMaxAssignedId(state.getRules(), hasOwnerKey)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         long ownerAccount = state.accounts.getAccount(ownerId);
@@ -135,6 +133,16 @@ final class OwnerCommands {
         MemberRecord.CREATE_TIME_MS.set(member, state.getNowMs());
         result.setValue(accountId);
         return ResultCode.OK;
+    }
+
+    private int findSubAccountId(int minId) {
+        Rules rules = state.getRules();
+        if (rules.separatesIdRanges()) {
+            return state.accounts.assignedIds.findUnusedEngineId(minId);
+        }
+        return minId > state.accounts.assignedIds.getMaxId(rules)
+                ? rules.skipReservedIds(minId)
+                : state.findNextAccountId();
     }
 
     private ResultCode transferCash(int ownerId, long message) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.KeyChanges;
@@ -29,6 +30,12 @@ class KeyChangePublisherTest {
 
             assertThat(registry.getKeyChanges()).isEqualTo(new KeyChanges(50_000, List.of(4, 9)));
             assertThat(journal.getHead().entryCount()).isEqualTo(entryCount);
+
+            publisher.onKeyChanged(Limits.FIRST_ENGINE_ID, false);
+            publisher.onKeyChanged(50_001, false);
+            assertThat(publisher.publishChanges()).isTrue();
+            assertThat(registry.getKeyChanges())
+                    .isEqualTo(new KeyChanges(50_001, List.of(4, 9), Limits.FIRST_ENGINE_ID));
         }
     }
 }

@@ -167,6 +167,14 @@ public final class ExchangeDriver implements AutoCloseable {
                 .forEach(commands -> administerExchange(commands.toArray(EncodedMessage[]::new)));
     }
 
+    /** Runs {@code creation} under rules version 5, whose sub-accounts and created keys continue the administrator's ids. */
+    public void createWithSequentialIds(Runnable creation) {
+        int rulesVersion = queryExchange().rulesVersion();
+        executor.setRulesVersion(RulesVersion.V5);
+        creation.run();
+        executor.setRulesVersion(rulesVersion);
+    }
+
     public void depositCash(int accountId, long amount) {
         executeInputs(Inputs.encodeDeposit(++depositNumber, accountId, amount));
     }

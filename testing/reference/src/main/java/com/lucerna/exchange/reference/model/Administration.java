@@ -165,7 +165,7 @@ final class Administration {
         checkRange(SetAccountDecoder.accountIdId(), command.accountId(), 0, state.getMaxId());
         checkField(
                 SetAccountDecoder.accountIdId(),
-                state.accounts.containsKey(command.accountId()) || !ExchangeState.isReservedId(command.accountId()));
+                state.accounts.containsKey(command.accountId()) || state.isAdministratorId(command.accountId()));
         require(!state.ownership.subAccounts.containsKey(command.accountId()), ResultCode.ALREADY_EXISTS);
         setLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
     }
@@ -195,7 +195,7 @@ final class Administration {
 
     private void issueKey(IssueKeyDecoder command) {
         checkRange(IssueKeyDecoder.keyIdId(), command.keyId(), 1, state.getMaxId());
-        checkField(IssueKeyDecoder.keyIdId(), !ExchangeState.isReservedId(command.keyId()));
+        checkField(IssueKeyDecoder.keyIdId(), state.isAdministratorId(command.keyId()));
         checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         require(!state.keys.containsKey(command.keyId()), ResultCode.ALREADY_EXISTS);
         Account account = state.getAccount(command.accountId());

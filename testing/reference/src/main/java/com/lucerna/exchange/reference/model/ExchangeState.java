@@ -122,14 +122,39 @@ final class ExchangeState {
         return id / 20_000_000 == 2;
     }
 
-    static int findMaxAssignedId(Set<Integer> ids) {
-        return ids.stream().filter(id -> !isReservedId(id) && id <= 67_108_863).reduce(0, Math::max);
+    static boolean isEngineId(int id) {
+        return id / 8_000_000 == 2;
+    }
+
+    boolean isAdministratorId(int id) {
+        return !isReservedId(id) && !(hasRules(RulesVersion.V6) && isEngineId(id));
+    }
+
+    int findMaxAssignedId(Set<Integer> ids) {
+        return ids.stream()
+                .filter(id -> isAdministratorId(id) && id <= 67_108_863)
+                .reduce(0, Math::max);
+    }
+
+    static int findMaxEngineId(Set<Integer> ids) {
+        return ids.stream().filter(ExchangeState::isEngineId).reduce(0, Math::max);
+    }
+
+    /** Returns the id of a new sub-account or created key from rules version 6 on. */
+    static int findUnusedEngineId(Set<Integer> ids, int minId) {
+        return IntStream.range(isEngineId(minId) ? minId : 16_000_000, 24_000_000)
+                .filter(id -> !ids.contains(id))
+                .findFirst()
+                .orElseThrow(() -> new Rejection(ResultCode.LIMIT_EXCEEDED));
     }
 
     /** Returns the id for a new account, which is at least {@code minId} unless the highest id is taken. */
     int findNextAccountId(int minId) {
         int firstId = Math.max(minId, findMaxAssignedId(accounts.keySet()) + 1);
-        return IntStream.iterate(isReservedId(firstId) ? 60_000_000 : firstId, id -> id - 1)
+        if (!isAdministratorId(firstId)) {
+            firstId = isReservedId(firstId) ? 60_000_000 : 24_000_000;
+        }
+        return IntStream.iterate(firstId, id -> id - 1)
                 .filter(id -> id <= getMaxId() && !accounts.containsKey(id))
                 .findFirst()
                 .orElseThrow();

@@ -39,7 +39,16 @@ final class Ledger {
                 : state.fund;
         state.depositedTotal += amount;
         account.depositedTotal += amount;
-        creditCash(account, BalanceReason.DEPOSIT, amount);
+        if (state.hasRules(RulesVersion.V6) && state.ownership.subAccounts.containsKey(account.id)) {
+            int scanLevel = account.scanLevel;
+            changeBalance(account, 0, BalanceReason.DEPOSIT, amount);
+            state.withdrawnTotal += amount;
+            account.withdrawnTotal += amount;
+            changeBalance(account, 0, BalanceReason.WITHDRAWAL, -amount);
+            account.scanLevel = scanLevel;
+        } else {
+            creditCash(account, BalanceReason.DEPOSIT, amount);
+        }
     }
 
     private void creditCash(Account account, BalanceReason reason, long amount) {

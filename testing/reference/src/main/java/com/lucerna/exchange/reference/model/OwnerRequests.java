@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import static com.lucerna.exchange.reference.model.Rejection.checkField;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
@@ -82,9 +83,12 @@ final class OwnerRequests {
             }
         }
         require(
-                ownership.listSubAccounts(owner.id).size() < 64 && command.minId() <= state.getMaxId(),
+                ownership.listSubAccounts(owner.id).size() < 64
+                        && (state.hasRules(RulesVersion.V6) || command.minId() <= state.getMaxId()),
                 ResultCode.LIMIT_EXCEEDED);
-        int accountId = state.findNextAccountId(command.minId());
+        int accountId = state.hasRules(RulesVersion.V6)
+                ? ExchangeState.findUnusedEngineId(state.accounts.keySet(), command.minId())
+                : state.findNextAccountId(command.minId());
         require(
                 !ownership.hasOwnerKey(owner.id)
                         || (ownership.listSubAccounts(owner.id).size() < 16 && accountId <= 20_000_000),
@@ -104,7 +108,9 @@ final class OwnerRequests {
                         && (scopes.getRaw() | sender.scopes()) == sender.scopes()
                         && !(scopes.withdraw() || scopes.oracle() || scopes.admin() || scopes.manage())
                         && (!scopes.risk() || account.id == owner.id));
-        int firstId = Math.max(minId, ExchangeState.findMaxAssignedId(state.keys.keySet()) + 1);
+        int firstId = state.hasRules(RulesVersion.V6)
+                ? ExchangeState.findUnusedEngineId(state.keys.keySet(), minId)
+                : Math.max(minId, state.findMaxAssignedId(state.keys.keySet()) + 1);
         int keyId = ExchangeState.isReservedId(firstId) ? 60_000_000 : firstId;
         require(
                 !ownership.hasOwnerKey(owner.id)

@@ -19,6 +19,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.system.settlement.CommandRun;
@@ -32,8 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What the gateways and the archive add to sub-accounts: secrets, reads with the owner's key, and ids after a restore. */
 final class OwnerTest {
     private static final int MANAGER_KEY_ID = 50;
-    private static final int FIRST_ACCOUNT_ID = 700;
-    private static final int FIRST_KEY_ID = 900;
+    private static final int FIRST_ACCOUNT_ID = Limits.FIRST_ENGINE_ID + 700;
+    private static final int FIRST_KEY_ID = Limits.FIRST_ENGINE_ID + 900;
 
     @TempDir
     Path directory;
@@ -43,7 +44,7 @@ final class OwnerTest {
         try (var exchange = new TestExchange(directory, 2_000)) {
             Deployment deployment = exchange.getDeployment();
             DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK);
-            new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0, FIRST_ACCOUNT_ID, FIRST_KEY_ID)
+            new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0, 700, 900, "", FIRST_ACCOUNT_ID, FIRST_KEY_ID)
                     .saveHistory(deployment);
             try (ExchangeClient owner = exchange.start().connectNewTrader();
                     ExchangeClient stranger = exchange.connectNewTrader()) {

@@ -270,10 +270,11 @@ class BundleTest {
 
     @Test
     void bundleOfTheSameHistoryRemovesNoRevokedKeyId() {
-        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5").saveHistory(administrator);
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5", 0, 0).saveHistory(administrator);
         assertOutdatedBundleIsRefused(
                 "revoked_key_ids=[7]",
-                () -> new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5,7").saveHistory(administrator));
+                () -> new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5,7", 0, 0)
+                        .saveHistory(administrator));
     }
 
     @Test

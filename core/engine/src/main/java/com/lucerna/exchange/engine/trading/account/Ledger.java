@@ -171,7 +171,25 @@ public final class Ledger {
                         : Limits.INSURANCE_ACCOUNT_ID);
         AccountRecord.DEPOSITED_TOTAL.add(account, amount);
         GlobalRecord.DEPOSITED_TOTAL.add(state.global, amount);
-        creditCash(account, BalanceReason.DEPOSIT, amount);
+        if (state.getRules().separatesIdRanges() && state.owners.isSubAccount(deposit.accountId())) {
+            returnDeposit(account, amount);
+        } else {
+            creditCash(account, BalanceReason.DEPOSIT, amount);
+        }
+    }
+
+    /** A sub-account may have taken the id of another trader's wallet. A withdrawal can be claimed only into that wallet. */
+    private void returnDeposit(long account, long amount) {
+        accounts.addCashKeepingScanLevel(account, amount);
+        events.emitBalanceEvent(account, 0, BalanceReason.DEPOSIT, amount);
+        accounts.addCashKeepingScanLevel(account, -amount);
+        recordWithdrawal(account, amount);
+    }
+
+    private void recordWithdrawal(long account, long amount) {
+        AccountRecord.WITHDRAWN_TOTAL.add(account, amount);
+        GlobalRecord.WITHDRAWN_TOTAL.add(state.global, amount);
+        events.emitBalanceEvent(account, 0, BalanceReason.WITHDRAWAL, -amount);
     }
 
     private void creditCash(long account, BalanceReason reason, long amount) {
@@ -197,9 +215,8 @@ public final class Ledger {
             return code;
         }
         accounts.addCash(account, -amount);
-        result.setValue(AccountRecord.WITHDRAWN_TOTAL.add(account, amount));
-        GlobalRecord.WITHDRAWN_TOTAL.add(state.global, amount);
-        events.emitBalanceEvent(account, 0, BalanceReason.WITHDRAWAL, -amount);
+        recordWithdrawal(account, amount);
+        result.setValue(AccountRecord.WITHDRAWN_TOTAL.get(account));
         return ResultCode.OK;
     }
 

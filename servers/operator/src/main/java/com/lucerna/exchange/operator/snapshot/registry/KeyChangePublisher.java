@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.snapshot.registry;
 
 import com.lucerna.exchange.engine.KeyListener;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.Registry;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class KeyChangePublisher implements KeyListener {
     private final Set<Integer> revokedKeyIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> allRevokedKeyIds = ConcurrentHashMap.newKeySet();
     private final AtomicInteger maxIssuedKeyId = new AtomicInteger();
+    private final AtomicInteger maxEngineKeyId = new AtomicInteger();
     private final Semaphore changeSignal = new Semaphore(0);
     private boolean isFailing;
 
@@ -33,7 +35,7 @@ public final class KeyChangePublisher implements KeyListener {
             allRevokedKeyIds.add(keyId);
             revokedKeyIds.add(keyId);
         } else {
-            maxIssuedKeyId.accumulateAndGet(keyId, Math::max);
+            (Limits.isEngineId(keyId) ? maxEngineKeyId : maxIssuedKeyId).accumulateAndGet(keyId, Math::max);
         }
         changeSignal.release();
     }
@@ -61,6 +63,10 @@ public final class KeyChangePublisher implements KeyListener {
         try {
             registry.postKeyChanges(changes);
             changes.revokedKeyIds().forEach(revokedKeyIds::remove);
+            // A request of its own has the form that a registry of an earlier release accepts.
+            if (maxEngineKeyId.get() > 0) {
+                registry.postKeyChanges(new KeyChanges(maxEngineKeyId.get(), List.of()));
+            }
             isFailing = false;
         } catch (RuntimeException e) {
             if (!isFailing) {
