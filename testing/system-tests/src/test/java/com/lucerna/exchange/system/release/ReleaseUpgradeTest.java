@@ -21,6 +21,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -31,6 +32,7 @@ import com.lucerna.exchange.settlement.RegistryStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -50,7 +52,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Takes over an exchange that a release created and ran, with open positions, a resting order, a paid withdrawal
- * and a pending one. Each step is a command of one of the two builds, as an administrator would run it.
+ * and a pending one, and from rules version 5 with isolated margin, quotes, a sub-account and an owner key. Each step is a command of one of the two builds, as an administrator would run it.
  */
 @ParameterizedClass
 @EnumSource(Release.class)
@@ -63,6 +65,8 @@ final class ReleaseUpgradeTest {
     private static Build release;
     private static Path directory;
     private static String expectedAccountOutputs;
+    private static List<String> readCommands;
+    private static int nextAccountId;
 
     @Parameter
     private Release version;
@@ -91,7 +95,12 @@ final class ReleaseUpgradeTest {
                     "order place BTCUSDT sell 2 100.50 --key 3",
                     "order place BTCUSDT buy 0.5 --key 4",
                     "withdraw 30 --key 3");
+            readCommands = new ArrayList<>(List.of("account --key 3", "account --key 4", "order list --key 3"));
+            nextAccountId = 9;
             waitForCheckpoint();
+            if (version.rulesVersion >= RulesVersion.V5) {
+                useFeaturesOfRulesVersion5();
+            }
             assertThat(release.runCommand(directory, "claim --account 3")).contains("paid=30.000000 ");
             release.runCommand(directory, "withdraw 100 --key 3");
             expectedAccountOutputs = readAccountOutputs();
@@ -100,6 +109,43 @@ final class ReleaseUpgradeTest {
         } finally {
             killServers();
         }
+    }
+
+    private static void useFeaturesOfRulesVersion5() {
+        String publicKey = Build.runProcess(release.launcher()
+                        .createCommandLine(List.of(
+                                "api-key",
+                                "generate",
+                                rootDirectory.resolve("owner.pem").toString())))
+                .replaceFirst("(?s).*public_key=(\\p{XDigit}+).*", "$1");
+        runReleasedCommands(
+                "admin set-market ETHUSDT --tick 0.01 --lot 0.001 index_timeout_ms=0 funding_interval_ms=0 max_basis_ppm=0",
+                "price ETHUSDT 100 --key 2",
+                "wallet --fund 1000 --public-key " + publicKey,
+                asOwner("deposit --amount 1000"));
+        Waits.waitUntil(
+                "the owner's deposit is credited",
+                TIMEOUT,
+                () -> callExchange(Limits.ADMIN_KEY_ID, ExchangeClient::getStatistics)
+                                .depositCursor()
+                        == 7);
+        runReleasedCommands(
+                "quote set ETHUSDT --bids 1@99 --asks 3@101 --key 4",
+                asOwner("margin set-mode ETHUSDT isolated"),
+                asOwner("margin set-leverage ETHUSDT 2"),
+                asOwner("order place ETHUSDT buy 1"),
+                asOwner("sub-account create strategy"),
+                asOwner("sub-account transfer owner strategy 200"),
+                asOwner("api-key create strategy"),
+                asOwner("withdraw 25"));
+        nextAccountId++;
+        readCommands.addAll(
+                List.of("order list --key 4", "quote status --key 4", asOwner("account"), asOwner("sub-account list")));
+        assertThat(readAccountOutputs()).containsIgnoringCase("isolated").contains("strategy", "101.00");
+    }
+
+    private static String asOwner(String command) {
+        return command + " --private-key " + rootDirectory.resolve("owner.pem");
     }
 
     @BeforeEach
@@ -247,14 +293,18 @@ final class ReleaseUpgradeTest {
         checkDataWithReleasedCommands();
     }
 
-    private static void checkDataWithReleasedCommands() {
+    private void checkDataWithReleasedCommands() {
         assertThat(readAccountOutputs()).isEqualTo(expectedAccountOutputs);
         assertThat(release.runCommand(directory, "claim --account 3")).contains("paid=100.000000 ");
         assertThat(CURRENT.runCommand(directory, "claim --account 3")).contains("paid=0.000000 ");
-        createAccounts(9, 9);
-        assertThat(release.runCommand(directory, "order place BTCUSDT buy 1.5 --key 9"))
+        createAccounts(nextAccountId, nextAccountId);
+        assertThat(release.runCommand(directory, "order place BTCUSDT buy 1.5 --key " + nextAccountId))
                 .contains("FILLED filled=1.500");
-        assertThat(CURRENT.runCommand(directory, "admin create-account")).contains("account=10 key=10 ");
+        assertThat(CURRENT.runCommand(directory, "admin create-account"))
+                .contains("account=%1$d key=%1$d ".formatted(nextAccountId + 1));
+        if (version.rulesVersion >= RulesVersion.V5) {
+            assertThat(release.runCommand(directory, asOwner("claim"))).contains("paid=25.000000 ");
+        }
     }
 
     private static void createAccounts(int firstAccountId, int lastAccountId) {
@@ -273,7 +323,7 @@ final class ReleaseUpgradeTest {
     }
 
     private static String readAccountOutputs() {
-        return runReleasedCommands("account --key 3", "account --key 4", "order list --key 3");
+        return runReleasedCommands(readCommands.toArray(String[]::new));
     }
 
     private static String runReleasedCommands(String... commands) {
