@@ -80,12 +80,12 @@ final class MaintenanceMarginPropertyTest {
         }
         for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
             if (stepIndex == STEP_COUNT / 2) {
-                executor.setRulesVersion(RulesVersion.V5);
+                executor.setRulesVersion(RulesVersion.CURRENT);
                 createSubAccount();
             } else if (stepIndex > STEP_COUNT / 2) {
                 executeVersion5Step(random);
             } else if (random.nextInt(60) == 0) {
-                executor.setRulesVersion(random.nextInt(3) == 0 ? RulesVersion.V4 : RulesVersion.V5);
+                executor.setRulesVersion(random.nextInt(3) == 0 ? RulesVersion.V4 : RulesVersion.CURRENT);
             }
             executeStep(random, stepIndex / 300 % 2 == 0 ? -1 : 1);
             driver.takeOutputs();

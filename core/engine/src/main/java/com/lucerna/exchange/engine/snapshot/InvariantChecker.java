@@ -89,6 +89,7 @@ public final class InvariantChecker {
                 "isTriggerCandidate",
                 market.id,
                 !market.triggers.hasReachedOrder() || state.markets.triggerCandidates.containsMarket(market));
+        checkTrue("isIndexed", market.id, state.markets.isIndexed(market));
         checkBook(market, Sides.BUY);
         checkBook(market, Sides.SELL);
     }
@@ -117,6 +118,7 @@ public final class InvariantChecker {
             checkEqual("levelTotalLots", market.id, book.getTotalLots(levelId), totalLots);
         }
         checkEqual("bookOrderCount", market.id, book.getOrderCount(), orderCount);
+        checkTrue("hasValidLiveOrderIndex", market.id, book.getLiveOrders().matchesBook(state.openOrders));
     }
 
     private void checkAccount(int accountId) {

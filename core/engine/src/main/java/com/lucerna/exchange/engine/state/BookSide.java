@@ -74,6 +74,10 @@ public final class BookSide {
         return liveOrders;
     }
 
+    boolean isIndexActive() {
+        return isIndexActive;
+    }
+
     void setIndexActive(boolean isActive) {
         isIndexActive = isActive;
     }

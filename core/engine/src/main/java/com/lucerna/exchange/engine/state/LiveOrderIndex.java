@@ -89,6 +89,24 @@ public final class LiveOrderIndex {
         }
     }
 
+    /** For tests: returns whether each order before the frontier is a candidate, or is counted and could not trade at the last search. */
+    public boolean matchesBook(OpenOrders openOrders) {
+        int uncountedSkips = skippedCount;
+        long node = candidates.getFirstNode();
+        for (long order = book.findFirstOrder(book.getBestLevelId());
+                skippedCount != 0 && order != frontier;
+                order = book.findNextOrder(order)) {
+            if (node != NO_RECORD && SortedIndex.getValue(node) == orders.getIndex(order)) {
+                node = candidates.findNextNode(node);
+            } else if (order == NO_RECORD || openOrders.canTrade(order, lastSearchTimeMs)) {
+                return false;
+            } else {
+                uncountedSkips--;
+            }
+        }
+        return uncountedSkips == 0 && node == NO_RECORD && book.isIndexActive() == (skippedCount != 0);
+    }
+
     private void addCandidate(long order) {
         candidates.addEntry(getRank(order), getPriority(order), orders.getIndex(order));
     }

@@ -20,9 +20,6 @@ public final class Market {
     /** The untriggered orders that are deferred, and so not among the {@link #triggers}. */
     int deferredOrderCount;
 
-    /** The key of this market in the index of live times in {@link Markets}. */
-    long indexedLiveUntilMs = Long.MAX_VALUE;
-
     private final Table table;
     private final BookSide bids;
     private final BookSide asks;

@@ -34,6 +34,10 @@ final class MarketTimeIndex {
         }
     }
 
+    long getTimeMs(int marketId) {
+        return marketId < timesMs.length ? timesMs[marketId] : NO_TIME;
+    }
+
     long getMinTimeMs() {
         return entries.isEmpty() ? NO_TIME : entries.getFirstMajor();
     }

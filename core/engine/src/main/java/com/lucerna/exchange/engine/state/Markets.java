@@ -207,9 +207,26 @@ public final class Markets {
     }
 
     private void indexLiveTime(Market market) {
-        boolean canHavePositions = market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
-        liveTimes.setTime(market.id, canHavePositions ? market.getLiveUntilMs() : MarketTimeIndex.NO_TIME);
+        liveTimes.setTime(market.id, computeLiveTimeMs(market));
         allLiveUntilMs = liveTimes.getMinTimeMs();
+    }
+
+    private static long computeLiveTimeMs(Market market) {
+        boolean canHavePositions = market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
+        return canHavePositions ? market.getLiveUntilMs() : MarketTimeIndex.NO_TIME;
+    }
+
+    /** For tests: returns whether the indexes of times and modes have the market's stored values. */
+    public boolean isIndexed(Market market) {
+        long fundingTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
+        return liveTimes.getTimeMs(market.id) == computeLiveTimeMs(market)
+                && allLiveUntilMs == liveTimes.getMinTimeMs()
+                && markSourceTimes.getTimeMs(market.id) == MarketRecord.MARK_SOURCE_TIME_MS.get(market.record)
+                && fundingTimes.getTimeMs(market.id) == (fundingTimeMs == 0 ? MarketTimeIndex.NO_TIME : fundingTimeMs)
+                && nextFundingTimeMs == fundingTimes.getMinTimeMs()
+                && fundingScheduleStarts.getTimeMs(market.id) == -market.getFundingScheduleStartMs()
+                && fundingScheduleStartMs == -fundingScheduleStarts.getMinTimeMs()
+                && Arrays.asList(settlingMarkets).contains(market) == market.hasMode(MarketMode.SETTLING);
     }
 
     void indexMarkSourceTime(Market market) {
