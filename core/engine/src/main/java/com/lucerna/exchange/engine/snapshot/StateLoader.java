@@ -23,8 +23,9 @@ import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.StopSideRecord;
 import com.lucerna.exchange.protocol.QuoteLimits;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntArrayList;
 
 /**
  * Fills an empty state from chunks and rebuilds its indexes. The state digest vouches for the content, so the checks here
@@ -35,7 +36,7 @@ public final class StateLoader implements AutoCloseable {
     private final ChunkBuffer buffer = new ChunkBuffer();
     private final SharedTasks sharedTasks = new SharedTasks();
     private final OrderLoader orderLoader;
-    private final IntArrayList createdKeyIds = new IntArrayList();
+    private final List<Integer> createdKeyIds = new ArrayList<>();
     private int nextChunkIndex;
     private Section lastSection = Section.EXCHANGE;
 
@@ -59,7 +60,7 @@ public final class StateLoader implements AutoCloseable {
             orderLoader.finishOpenOrders();
         }
         if (section.compareTo(Section.KEY) > 0 && lastSection.compareTo(Section.KEY) <= 0) {
-            createdKeyIds.forEachInt(this::indexCreatedKey);
+            createdKeyIds.forEach(this::indexCreatedKey);
         }
         if (section == Section.OPEN_ORDER) {
             orderLoader.addOpenOrders(chunk, offset, length);
@@ -191,7 +192,7 @@ public final class StateLoader implements AutoCloseable {
         long key = state.sessions.createKey(keyId, accountId, KeyRecord.SCOPES.get(source));
         KeyRecord.CODEC.copyFields(source, key);
         if (KeyRecord.CREATOR_KEY_ID.get(source) != 0) {
-            createdKeyIds.addInt(keyId);
+            createdKeyIds.add(keyId);
         }
     }
 
