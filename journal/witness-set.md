@@ -41,6 +41,22 @@ A recovery asks the two gateways in a fixed order. Shards, generations and rollb
 
 Searches from an empty log with any number of outages were stopped at 60 million states, without a violation.
 
+## Rollbacks of gateways
+
+`RecoveryModel` is a second search, which `RecoveryModelTest` runs. It replaces elections by one committed log with one change of leader. It has three gateways, of which one is excluded and readmitted at any time.
+Any gateway can lose its disk at any time, and the deposed leader's notice has any delay. Each state ends in a recovery in which any gateways have any older disk, and the longest answering log has any length.
+
+| Case | Result |
+| --- | --- |
+| The rules as built, with 3 entries (0.4 million states) and with 4 (3.8 million, `-DmaxLogLength=4`) | An entry is lost only if its gateway has an old disk, or if that gateway is missing, another has an old disk, and no answering log has the readmission |
+| The evidence in those losses | The same evidence occurs in a history without any rollback, so no rule can detect the loss and still recover by itself. Not compared: further old disks beside that of the releasing gateway |
+| No disk is old | No log delays a recovery |
+| The logs are not asked | A loss beyond that limit |
+| An empty disk is a witness after any frame | A loss beyond that limit |
+| A deposed leader's record is stored | A loss beyond that limit |
+
+The model is written from the protocol, and shares no code with the product. It has no shards, generations, changes of members, or more than three gateways.
+
 ## Cost
 
 - While an excluded gateway is the only one of three that runs, orders are refused. It used to serve. The other two may still hold records that name it.

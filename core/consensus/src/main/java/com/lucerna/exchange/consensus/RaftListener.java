@@ -14,8 +14,11 @@ public interface RaftListener {
      */
     default void onWitnessQuery(long term) {}
 
-    /** Returns the witnesses of which the reports of {@code answeredIds} do not prove that they cover all that they can release. */
-    default Set<Integer> listMissingWitnesses(Set<Integer> answeredIds) {
+    /**
+     * Returns the witnesses of which the reports of {@code answeredIds} do not prove that they cover all that they can release.
+     * The nodes in {@code nodeMask} have answered the query of {@code term}, and their logs can refute such a proof.
+     */
+    default Set<Integer> listMissingWitnesses(Set<Integer> answeredIds, long term, int nodeMask) {
         return Set.of();
     }
 

@@ -245,7 +245,11 @@ final class Recovery {
                         .filter(peerId -> ((answeredMask | lostPeerMask) & (1 << peerId)) == 0)
                         .boxed()
                         .collect(Collectors.toUnmodifiableSet()),
-                state.listener.listMissingWitnesses(witnessIds).stream()
+                state
+                        .listener
+                        .listMissingWitnesses(
+                                witnessIds, recoveryTerm, phase == RecoveryState.REJOINING ? 0 : answeredMask)
+                        .stream()
                         .filter(witnessId -> !lostWitnessIds.contains(witnessId))
                         .collect(Collectors.toUnmodifiableSet()));
         lastEvidenceCheckNs = state.getNowNs();

@@ -118,7 +118,7 @@ final class TestCluster {
             }
 
             @Override
-            public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds) {
+            public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds, long term, int nodeMask) {
                 return answeredIds.contains(0) ? Set.of() : Set.of(0);
             }
 

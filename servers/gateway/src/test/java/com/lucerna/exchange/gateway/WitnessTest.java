@@ -3,17 +3,23 @@ package com.lucerna.exchange.gateway;
 import static com.lucerna.exchange.gateway.TestMessages.ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.gateway.cluster.ContradictionException;
 import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.protocol.ExclusionRecord;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
+import com.lucerna.exchange.protocol.sbe.ExclusionNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
 import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class WitnessTest {
@@ -68,6 +74,69 @@ class WitnessTest {
                 .isInstanceOf(ContradictionException.class)
                 .hasMessageContaining("position=10")
                 .hasMessageContaining("position=500");
+    }
+
+    @Test
+    void emptyFeedFrameWithAnUncommittedPositionIsNoRelease() {
+        ShardFixture fixture = ShardFixture.createStarted();
+        fixture.logIn(1, 0).subscribe(FeedKind.MARKET, 0);
+        fixture.advance(3);
+        fixture.getFeedOperator()
+                .feedPort
+                .broadcast(encode(
+                        new StreamRecordsEncoder(),
+                        records -> records.position(9_000)
+                                .generation(1)
+                                .term(1)
+                                .logIndex(200)
+                                .putRecords(new byte[0], 0, 0)));
+        fixture.runUntilIdle();
+        fixture.electLeader(1);
+        fixture.leader.answerQueries();
+
+        assertThatNoException().isThrownBy(fixture::runUntilIdle);
+        assertThat(fixture.store.getLatestState().watermark().position()).isEqualTo(fixture.leader.position);
+    }
+
+    @Test
+    void emptyDiskIsIncompleteAndStoresNoExclusionUntilALeaderAnswersARead() {
+        var fixture = new ShardFixture(Watermark.NONE);
+        fixture.electLeader(0);
+        sendExclusionNotice(fixture, fixture.leader, 1);
+        assertThat(decodeLastReply(fixture.leader).isIncomplete()).isEqualTo(Flag.YES);
+        assertThat(decodeLastReply(fixture.leader).exclusionTerm()).isZero();
+
+        fixture.leader.takeReceived();
+        fixture.leader.answerQueries();
+        sendExclusionNotice(fixture, fixture.leader, 1);
+        assertThat(decodeLastReply(fixture.leader).isIncomplete()).isEqualTo(Flag.NO);
+        assertThat(decodeLastReply(fixture.leader).exclusionTerm()).isEqualTo(1);
+    }
+
+    @Test
+    void storesNoExclusionFromADeposedLeader() {
+        ShardFixture fixture = ShardFixture.createStarted();
+        TestOperator deposed = fixture.leader;
+        fixture.electLeader(1);
+        fixture.leader.answerQueries();
+        sendExclusionNotice(fixture, deposed, 1);
+
+        assertThat(decodeLastReply(deposed).exclusionTerm()).isZero();
+    }
+
+    private static void sendExclusionNotice(ShardFixture fixture, TestOperator operator, long term) {
+        fixture.runUntilIdle();
+        operator.orderLink.deliver(encode(
+                new ExclusionNoticeEncoder(),
+                notice -> notice.generation(1)
+                        .term(term)
+                        .logIndex(40)
+                        .putExcludedMask(ExclusionRecord.encodeMask(Set.of(2)), 0, ExclusionRecord.MASK_BYTES)));
+        fixture.runUntilIdle();
+    }
+
+    private static WitnessReplyDecoder decodeLastReply(TestOperator operator) {
+        return Messages.wrapDecoder(new WitnessReplyDecoder(), operator.orderLink.flushedFrames.getLast(), 0);
     }
 
     @Test

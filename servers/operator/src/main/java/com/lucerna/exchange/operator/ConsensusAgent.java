@@ -40,7 +40,7 @@ final class ConsensusAgent implements Agent {
         int workCount = parts.network.poll() + parts.orderNetworks.poll();
         long nowNs = parts.clock.nanoTime();
         workCount += appendEntries(nowNs) + parts.raft.poll();
-        workCount += executeEntries(nowNs);
+        workCount += executeEntries(nowNs) + parts.readmissions.answerQueries();
         workCount += parts.releaser.releaseOutputs();
         parts.status.publishStatus(nowNs);
         parts.orderPort.flushLinks();
@@ -109,7 +109,7 @@ final class ConsensusAgent implements Agent {
         parts.stateMonitor.sampleState(nowNs);
         parts.replica.getSnapshotAligner().releaseSnapshotIfDue(nowNs);
         parts.health.sampleHealth(
-                !parts.logSpace.isClosedToNewOrders(),
+                parts.logSpace.getLevel(),
                 parts.standbyHealth.hasLeaderDefect(nowNs),
                 parts.replica.getSubmittedState().getPhase().isPending(),
                 nowNs);

@@ -24,6 +24,7 @@ import com.lucerna.exchange.operator.replica.CatchUpPlanner;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.replica.LogBackfill;
 import com.lucerna.exchange.operator.replica.OutputVerifier;
+import com.lucerna.exchange.operator.replica.ReadmissionCheck;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.ClusterLogSpace;
@@ -75,6 +76,7 @@ final class ConsensusParts {
     final LogAppender appender;
     final Sequencer sequencer;
     final CommitWitnesses witnesses;
+    final ReadmissionCheck readmissions;
     final CatchUpPlanner catchUp;
     final OutputReleaser releaser;
     final PeerProtocol peerProtocol;
@@ -121,6 +123,7 @@ final class ConsensusParts {
                 Duration.ofMillis(spec.cluster().electionTimeoutMs()));
         raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, runtime.epochClock(), runtime.random());
         verifier = new OutputVerifier(spec, raft, replica, peers);
+        readmissions = new ReadmissionCheck(spec, raft, log, replica, peers);
         restorer = new StateRestorer(
                 spec,
                 raft,

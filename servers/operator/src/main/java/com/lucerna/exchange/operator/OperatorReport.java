@@ -167,6 +167,9 @@ public record OperatorReport(
 
     /** Returns whether {@code /health} answers 200. */
     public boolean canServe() {
-        return hasRecovered() && service.isConnected() && execution.stalledPosition() == 0;
+        return hasRecovered()
+                && role != OperatorRole.RECOVERING
+                && service.isConnected()
+                && execution.stalledPosition() == 0;
     }
 }

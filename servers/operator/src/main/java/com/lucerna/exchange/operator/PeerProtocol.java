@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.liveness.LinkProbe;
 import com.lucerna.exchange.operator.handoff.WatermarkFields;
+import com.lucerna.exchange.operator.leadership.LogSpaceLevel;
 import com.lucerna.exchange.operator.leadership.NodeHealth;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.SnapshotAligner;
@@ -21,6 +22,8 @@ import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
 import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ProbeReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ReadmissionQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadmissionReplyDecoder;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.link.OperatorLink;
 import com.lucerna.exchange.transport.Link;
@@ -69,10 +72,9 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     private void sendPeerStatus(int peerId) {
-        NodeHealth health = parts.health.describeHealth(parts.electability.isElectable()
-                && parts.raft.isRecovered()
-                && parts.raft.hasLiveLeader()
-                && !parts.logSpace.isClosedToPins());
+        NodeHealth health = parts.health.describeHealth(
+                parts.electability.isElectable() && parts.raft.isRecovered() && parts.raft.hasLiveLeader(),
+                parts.logSpace.getLevel());
 
         LogClock.Sample clocks = parts.logClock.readSample();
         long timeMs = clocks.confirmedTimeMs() == 0 ? clocks.wallTimeMs() : clocks.confirmedTimeMs();
@@ -94,7 +96,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                         parts.replica.isLoaded() && !parts.snapshots.isVolumeFailing()
                                 ? parts.replica.getSnapshotAligner().getSkippedPosition()
                                 : SnapshotAligner.CANNOT_SIGN)
-                .canLead(FrameWriter.toFlag(health.canLead()))
+                .canLead(FrameWriter.toFlag(health.canLead() && health.logSpace() == LogSpaceLevel.AMPLE))
+                .isElectable(FrameWriter.toFlag(health.canLead()))
                 .probeId(parts.health.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .lastLogIndex(parts.log.getLastIndex())
                 .baseLogIndex(parts.log.getBaseIndex())
@@ -144,6 +147,10 @@ final class PeerProtocol implements OperatorLink.Handler {
                         .getProbe(peerId)
                         .recordReply(frame.decode(probeDecoder).probeId(), parts.clock.nanoTime());
             case HashTieDecoder.TEMPLATE_ID -> parts.verifier.onHashTie(peerId, frame.decode(new HashTieDecoder()));
+            case ReadmissionQueryDecoder.TEMPLATE_ID ->
+                parts.readmissions.onQuery(peerId, frame.decode(new ReadmissionQueryDecoder()));
+            case ReadmissionReplyDecoder.TEMPLATE_ID ->
+                parts.readmissions.onReply(peerId, frame.decode(new ReadmissionReplyDecoder()));
             case BackfillRequestDecoder.TEMPLATE_ID ->
                 parts.backfillServer.recordRequest(
                         peerId, frame.decode(new BackfillRequestDecoder()).firstIndex());
@@ -154,6 +161,7 @@ final class PeerProtocol implements OperatorLink.Handler {
 
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         maxPeerMembershipVersion = Math.max(maxPeerMembershipVersion, status.membershipVersion());
+        parts.readmissions.recordPeerVersion(peerId, status.actingVersion());
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
         parts.standbys.getArchivePin().mergeWatermark(WatermarkFields.decodeWatermark(status));
@@ -172,7 +180,8 @@ final class PeerProtocol implements OperatorLink.Handler {
         parts.health.recordPeerHealth(
                 peerId,
                 new NodeHealth(
-                        status.canLead() == Flag.YES,
+                        status.canLead() == Flag.YES || status.isElectable() == Flag.YES,
+                        parts.clusterLogSpace.getPeerSpace(peerId).getLevel(),
                         status.defectMask() != 0
                                 && !parts.replica.getControlEntries().isActivated(),
                         status.reachedShardCount(),
@@ -185,7 +194,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                 peerId,
                 status.unusableMask(),
                 status.heldIndex(),
-                parts.clusterLogSpace.isPeerClosedToNewOrders(peerId) && !parts.logSpace.isClosedToNewOrders(),
+                parts.clusterLogSpace.getPeerSpace(peerId).isClosedToNewOrders()
+                        && !parts.logSpace.isClosedToNewOrders(),
                 parts.clock.nanoTime());
         parts.standbyHealth.recordPeerMask(peerId, status.defectMask());
         if (status.probeId() != 0) {
@@ -203,8 +213,10 @@ final class PeerProtocol implements OperatorLink.Handler {
         if (probe.hasReply()) {
             maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
         }
+        // Without the transit time, each new leader would continue from a steady time that is late by it.
+        long transitMs = status.steadyTimeMs() == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(probe.getBaseRoundTripNs() / 2);
         var sample = new LogClock.Sample(
-                status.timeMs() + status.clockStepMs(), status.majorityTimeMs(), status.steadyTimeMs());
+                status.timeMs() + status.clockStepMs(), status.majorityTimeMs(), status.steadyTimeMs() + transitMs);
         parts.logClock.recordPeerSample(peerId, peerId == parts.raft.getLeaderId(), sample, maxAgeMs);
     }
 

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator;
 import com.lucerna.exchange.consensus.RaftListener;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.sequencer.WitnessSet;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -48,11 +49,16 @@ final class RaftEvents implements RaftListener {
     @Override
     public void onWitnessQuery(long term) {
         parts.orderPort.queryWitnesses(term);
+        if (term != 0) {
+            parts.readmissions.sendQueries(term, parts.orderPort.getWitnessSet().findLatestRecord());
+        }
     }
 
     @Override
-    public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds) {
-        return parts.orderPort.getWitnessSet().listMissingShards(answeredIds);
+    public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds, long term, int nodeMask) {
+        WitnessSet witnessSet = parts.orderPort.getWitnessSet();
+        return witnessSet.listMissingShards(
+                answeredIds, parts.readmissions.listExcludedGateways(term, witnessSet.findLatestRecord(), nodeMask));
     }
 
     @Override

@@ -24,7 +24,8 @@ import java.util.zip.CRC32C;
  * A {@link WitnessState} in one block that is overwritten in place, so that a save never waits for the file system's journal.
  * Each record has four int64 and their CRC-32C, little endian, and lies within one sector, which a power loss leaves old or new.
  * The watermark and the hash come first, then the generations, and then two records in one sector with the
- * {@link ExclusionRecord}. Those may be absent or damaged, which only makes a recovery need more gateways.
+ * {@link ExclusionRecord}. Those may be absent or damaged, which only makes a recovery need more gateways. The last
+ * value of the first of them is 1 unless the state {@link WitnessState#isComplete}.
  */
 final class WitnessFile {
     static final String FILE_NAME = "witness-v1";
@@ -86,7 +87,9 @@ final class WitnessFile {
                 state = state.addGeneration(new GenerationRecord((int) values[0], values[1], values[2], values[3]));
             }
         }
-        return Optional.of(state.addExclusion(decodeExclusion()));
+        int offset = EXCLUSION_INDEX * RECORD_BYTES;
+        boolean isIncomplete = isIntact(offset) && block.getLong(offset + VALUES_BYTES - Long.BYTES) != 0;
+        return Optional.of((isIncomplete ? state : state.markComplete()).addExclusion(decodeExclusion()));
     }
 
     private boolean isIntact(int offset) {
@@ -142,7 +145,12 @@ final class WitnessFile {
             putRecord(index, record.generation(), record.adoptedTerm(), record.term(), record.logIndex());
         }
         ExclusionRecord exclusion = state.exclusion();
-        putRecord(EXCLUSION_INDEX, exclusion.generation(), exclusion.term(), exclusion.logIndex(), 0);
+        putRecord(
+                EXCLUSION_INDEX,
+                exclusion.generation(),
+                exclusion.term(),
+                exclusion.logIndex(),
+                state.isComplete() ? 0 : 1);
         ByteBuffer mask = ByteBuffer.wrap(ExclusionRecord.encodeMask(exclusion.gatewayIndexes()))
                 .order(block.order());
         putRecord(EXCLUSION_INDEX + 1, mask.getLong(), mask.getLong(), mask.getLong(), mask.getLong());

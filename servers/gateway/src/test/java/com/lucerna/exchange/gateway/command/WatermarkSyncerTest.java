@@ -116,6 +116,19 @@ class WatermarkSyncerTest {
     }
 
     @Test
+    void isIncompleteWithOnlyTheLaggingJsonFile() throws IOException {
+        WatermarkSyncer syncer = startSyncer();
+        syncer.getStore().updateState(WitnessState::markComplete);
+        syncEntry(syncer, WATERMARK);
+        syncer.saveJsonFile();
+        assertThat(restartAndLoadState().isComplete()).isTrue();
+
+        Files.delete(directory.resolve(WitnessFile.FILE_NAME));
+        assertThat(restartAndLoadState().isComplete()).isFalse();
+        assertThat(restartAndLoadState().isComplete()).isFalse();
+    }
+
+    @Test
     void exchangesItsWatermarkWithEarlierReleasesAndSurvivesDamageOfTheirFile() throws IOException {
         Path jsonFile = directory.resolve("watermark.json");
         String json =
@@ -134,6 +147,7 @@ class WatermarkSyncerTest {
     @Test
     void startsAsAWitnessOfTheRestoredClusterOnlyOnce() throws IOException {
         new RestoredGateway(1, 2).saveMarker(directory);
+        assertThat(restartAndLoadState().isComplete()).isTrue();
         assertThat(restartAndLoadState().watermark()).isEqualTo(new Watermark(2, 0, 0, 0));
         assertThat(restartAndLoadState().watermark()).isEqualTo(new Watermark(2, 0, 0, 0));
         Files.delete(directory.resolve("watermark.json"));

@@ -389,15 +389,11 @@ public final class LogImporter implements OperatorLink.Handler {
         switch (frame.getTemplateId()) {
             case SourceStatusDecoder.TEMPLATE_ID -> {
                 SourceStatusDecoder status = frame.decode(statusDecoder);
-                boolean hasLogGrown =
-                        source.verifiedPosition > 0 && status.verifiedPosition() > source.verifiedPosition;
                 source.verifiedPosition = status.verifiedPosition();
                 source.isLeader = status.isLeader() == Flag.YES;
                 if (source.isLeader) {
                     reporter.setSourceShardCount(status.reachedShardCount());
-                    health.recordSourceTime(
-                            status.clusterTimeMs() != 0 ? status.clusterTimeMs() : status.verifiedTimeMs(),
-                            hasLogGrown);
+                    health.recordSourceTime(status.clusterTimeMs(), status.verifiedTimeMs());
                 }
                 sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
                 health.recordSourcePosition(getHighestSourcePosition(), clock.nanoTime());

@@ -78,12 +78,12 @@ public final class StandbyHealth {
         sourcePosition = position;
     }
 
-    /** Records the cluster time of blue's leader, and whether its log has grown since its previous status. */
-    void recordSourceTime(long timeMs, boolean hasLogGrown) {
-        if (hasLogGrown) {
-            logClock.recordSourceLeader();
+    /** Records the times in a status of blue's leader. {@code clusterTimeMs} is 0 from a release before schema version 3. */
+    void recordSourceTime(long clusterTimeMs, long verifiedTimeMs) {
+        if (clusterTimeMs != 0) {
+            logClock.recordSourceTime(clusterTimeMs);
         }
-        sourceClock.recordTime(timeMs, logClock.getMonotonicMs());
+        sourceClock.recordTime(clusterTimeMs != 0 ? clusterTimeMs : verifiedTimeMs, logClock.getMonotonicMs());
     }
 
     private boolean hasWrongTime() {

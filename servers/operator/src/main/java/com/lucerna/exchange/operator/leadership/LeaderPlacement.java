@@ -72,7 +72,12 @@ record LeaderPlacement(long timeoutNs, long roundTripNs, boolean isLoadSurging, 
     }
 
     private @Nullable Criterion findAdvantage(NodeHealth peer, NodeHealth leader) {
-        if (!leader.canLead()) {
+        // All logs fill alike, so only a clear difference in space outweighs the other criteria.
+        if (peer.logSpace() == LogSpaceLevel.CLOSED_TO_REQUESTS
+                || (leader.hasSpaceForOrders() && !peer.hasSpaceForOrders())) {
+            return null;
+        }
+        if (!leader.hasSpaceForOrders() && peer.logSpace() == LogSpaceLevel.AMPLE) {
             return peer.reachedShardCount() >= Math.min(1, leader.reachedShardCount()) ? Criterion.LOG_SPACE : null;
         }
         if (peer.hasStandbyDefect() != leader.hasStandbyDefect()) {

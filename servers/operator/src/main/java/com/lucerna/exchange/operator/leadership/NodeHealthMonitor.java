@@ -113,9 +113,10 @@ public final class NodeHealthMonitor {
     }
 
     /** Returns what this operator tells its peers, beside the mask of its standby defects. */
-    public NodeHealth describeHealth(boolean canLead) {
+    public NodeHealth describeHealth(boolean canLead, LogSpaceLevel logSpace) {
         return new NodeHealth(
                 canLead,
+                logSpace,
                 /* hasStandbyDefect= */ false,
                 gateways.getStableCount(),
                 meanDelayNs,
@@ -125,7 +126,7 @@ public final class NodeHealthMonitor {
     }
 
     /** While {@code isHandoffPending} no site is preferred, because a transfer could abort the handoff. */
-    public void sampleHealth(boolean hasLogSpace, boolean hasStandbyDefect, boolean isHandoffPending, long nowNs) {
+    public void sampleHealth(LogSpaceLevel logSpace, boolean hasStandbyDefect, boolean isHandoffPending, long nowNs) {
         long elapsedNs = nowNs - lastSampleNs;
         lastSampleNs = nowNs;
         gateways.sampleConnections(nowNs);
@@ -169,7 +170,8 @@ public final class NodeHealthMonitor {
                 nowNs);
         if (raft.canPropose()) {
             var own = new NodeHealth(
-                    hasLogSpace,
+                    /* canLead= */ true,
+                    logSpace,
                     hasStandbyDefect,
                     gateways.getReachedCount(),
                     delayNs,

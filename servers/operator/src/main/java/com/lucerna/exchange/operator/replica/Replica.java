@@ -41,6 +41,7 @@ public final class Replica {
     /** The state after the last submitted entry; while not loaded, the last one known. */
     private ClusterState submittedState;
 
+    private int lastBatchGeneration;
     private boolean isLoaded;
     private boolean isUnloadPending;
 
@@ -99,7 +100,7 @@ public final class Replica {
      */
     void loadState(RestoredEpoch restored, long logBaseIndex) {
         submittedState = restored.cluster().copyState();
-
+        lastBatchGeneration = submittedState.getGeneration();
         baseEpoch = restored.cluster().getEndedEpoch();
         basePosition = submittedState.getPosition();
         baseOutputHash = restored.cluster().getOutputHash();
@@ -167,7 +168,10 @@ public final class Replica {
                 return false;
             }
             epochMeter.addEntry(entry.getLength());
-            if (submittedState.applyEntry(entry) && entry.getKind() != EntryKind.BATCH) {
+            boolean hasEffect = submittedState.applyEntry(entry);
+            if (hasEffect && entry.getKind() == EntryKind.BATCH) {
+                lastBatchGeneration = entry.getGeneration();
+            } else if (hasEffect) {
                 controlEntries.addEntry(index, entry, submittedState);
                 if (entry.getKind().isEpochEnd()) {
                     epochMeter.endEpoch(submittedState, index);
@@ -201,6 +205,11 @@ public final class Replica {
     /** Returns 0, or the input position that a snapshot must have for the log to continue it. */
     long getRequiredPosition() {
         return requiredPosition;
+    }
+
+    /** Returns whether an earlier cluster logged the last batch of the submitted state. */
+    public boolean isLastBatchImported() {
+        return lastBatchGeneration < generation;
     }
 
     public boolean isLoaded() {

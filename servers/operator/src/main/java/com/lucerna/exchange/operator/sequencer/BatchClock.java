@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputEncoder;
 import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Gives the leader's batches the times of the {@link LogClock}, in the form that their rules version reads. */
 final class BatchClock {
@@ -21,12 +22,9 @@ final class BatchClock {
 
     private final LogClock clock;
     private final EngineTimes executedTimes;
+    private final BooleanSupplier isLastBatchImported;
     private final SteadyTimeInputEncoder steadyEncoder = new SteadyTimeInputEncoder();
     private final ClockInputEncoder clockEncoder = new ClockInputEncoder();
-
-    // The engine's steady time, and the monotonic time at which it last changed.
-    private long executedSteadyMs;
-    private long executionMonotonicMs;
 
     private int rulesVersion;
     private long timeMs;
@@ -36,17 +34,10 @@ final class BatchClock {
     private long loggedSteadyOffsetMs;
 
     /** The caller keeps {@code executedTimes} at the times of the last executed batch. */
-    BatchClock(LogClock clock, EngineTimes executedTimes) {
+    BatchClock(LogClock clock, EngineTimes executedTimes, BooleanSupplier isLastBatchImported) {
+        this.isLastBatchImported = isLastBatchImported;
         this.clock = clock;
         this.executedTimes = executedTimes;
-    }
-
-    /** Call it in every duty cycle, on every operator. */
-    void observeExecution() {
-        if (executedTimes.steadyMs != executedSteadyMs) {
-            executedSteadyMs = executedTimes.steadyMs;
-            executionMonotonicMs = clock.getMonotonicMs();
-        }
     }
 
     /** While this is true the leader must accept no input, because a request would be stamped with the later clock. */
@@ -71,14 +62,12 @@ final class BatchClock {
         return true;
     }
 
-    /** Returns the time since the last batch. Only if no operator was running then does it come from the wall clocks. */
+    /** Returns the time since the last batch, by the clocks of the cluster that logged it if this operator has heard of them. */
     private long estimateLogAgeMs(long latestMs) {
-        if (clock.hasFollowedSource()) {
-            return clock.getMonotonicMs() - executionMonotonicMs;
-        }
+        long nowMs = isLastBatchImported.getAsBoolean() ? clock.getSourceTimeMs(latestMs) : latestMs;
         // The nearer bound is the one that the clocks have kept.
-        boolean isNearerLatest = latestMs - executedTimes.earliestMs >= executedTimes.latestMs - latestMs;
-        long ageMs = latestMs - (isNearerLatest ? executedTimes.latestMs : executedTimes.earliestMs);
+        boolean isNearerLatest = nowMs - executedTimes.earliestMs >= executedTimes.latestMs - nowMs;
+        long ageMs = nowMs - (isNearerLatest ? executedTimes.latestMs : executedTimes.earliestMs);
         return ageMs <= -MIN_BACKWARD_STEP_MS ? -ageMs : Math.max(0, ageMs);
     }
 

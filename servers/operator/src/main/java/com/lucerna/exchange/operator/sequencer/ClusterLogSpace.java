@@ -76,10 +76,10 @@ public final class ClusterLogSpace {
                 : activeFollowers.get(Math.min(requiredFollowerCount, activeFollowers.size()) - 1);
     }
 
-    /** Returns whether a peer's last status showed too little space for new orders. */
-    public boolean isPeerClosedToNewOrders(int peerId) {
+    /** Returns the space that a peer's last status showed. */
+    public LogSpace getPeerSpace(int peerId) {
         Follower peer = followers.get(peerId);
-        return new LogSpace(() -> peer.reportedFreeBytes, peer::getBudgetBytes, 0).isClosedToNewOrders();
+        return new LogSpace(() -> peer.reportedFreeBytes, peer::getBudgetBytes, 0);
     }
 
     /** Stops counting on a peer whose link has closed. */

@@ -42,6 +42,7 @@ public final class LogClock {
     private final StepFilter medianSteps;
     private final SharedClock confirmedClock = new SharedClock();
     private final SharedClock steadyClock = new SharedClock();
+    private final SharedClock sourceClock = new SharedClock();
 
     /** For each operator, the earliest monotonic time at which it can have read its last sample. */
     private final long[] sampleMonotonicTimesMs;
@@ -62,8 +63,6 @@ public final class LogClock {
 
     /** Whether confirmed time originates from a majority of clocks that agreed. Until then it is provisional. */
     private boolean isEstablished;
-
-    private boolean hasFollowedSource;
 
     /** How far log time is ahead of the confirmed time, as the offsets report it. */
     private long leadMs;
@@ -158,13 +157,14 @@ public final class LogClock {
         return steadyMs;
     }
 
-    /** Records that this operator executes the previous generation's batches as that logs them. */
-    public void recordSourceLeader() {
-        hasFollowedSource = true;
+    /** Records the present {@link #getClusterTimeMs} of the previous generation's leader. */
+    public void recordSourceTime(long timeMs) {
+        sourceClock.setTime(timeMs, getMonotonicMs());
     }
 
-    boolean hasFollowedSource() {
-        return hasFollowedSource;
+    /** After {@link #advanceLogTimeMs}: returns that instant's time in the previous generation, or {@code defaultMs} without a sample. */
+    long getSourceTimeMs(long defaultMs) {
+        return sourceClock.isSet() ? sourceClock.getTimeMs(monotonicMs) : defaultMs;
     }
 
     /** Returns the log time for an entry that follows one at {@code previousTimeMs}, and sets the offsets for it. */

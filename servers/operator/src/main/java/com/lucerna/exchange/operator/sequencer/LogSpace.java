@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.operator.leadership.LogSpaceLevel;
 import java.util.function.LongSupplier;
 
 /**
@@ -64,6 +65,13 @@ public final class LogSpace {
 
     public boolean isExhausted() {
         return isFreeShareBelow(2);
+    }
+
+    public LogSpaceLevel getLevel() {
+        if (isClosedToNewOrders()) {
+            return isClosedToRequests() ? LogSpaceLevel.CLOSED_TO_REQUESTS : LogSpaceLevel.CLOSED_TO_NEW_ORDERS;
+        }
+        return isClosedToPins() ? LogSpaceLevel.CLOSED_TO_PINS : LogSpaceLevel.AMPLE;
     }
 
     double getFreeShare() {

@@ -399,7 +399,7 @@ public final class OrderPort extends FrameListener {
                         .collect(Collectors.toSet()));
     }
 
-    /** A shard that follows a leader counts as a witness, so it first learns what a lost disk of its own may have held. */
+    /** A shard of an earlier release counts as a witness once it follows a leader, so it first learns what a lost disk of its own may have held. */
     private void introduceLog(Shard shard) {
         long commitIndex = status.role() == OperatorRole.LEADER ? witnesses.getNoticeIndex() : 0;
         if (shard.link != null && commitIndex > 0) {
@@ -500,7 +500,8 @@ public final class OrderPort extends FrameListener {
                 reply.term(),
                 reply.releasedTerm(),
                 reply.releasedLogIndex(),
-                (reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0)
+                reply.isIncomplete() != Flag.YES
+                        && (reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0)
                         // Otherwise this operator's manifest may lack a gateway that has released later entries.
                         && reply.membershipVersion() <= appliedGateways.membershipVersion());
         if (!witnesses.getExcludedGateways().contains(shard.getGatewayIndex())) {

@@ -88,7 +88,7 @@ public final class Sequencer {
         this.hasher = replica.getHasher();
         this.progress = replica.getProgress();
         this.appender = appender;
-        this.clock = new BatchClock(clock, hasher.getEngineStatus().getTimes());
+        this.clock = new BatchClock(clock, hasher.getEngineStatus().getTimes(), replica::isLastBatchImported);
         this.epochEnder = epochEnder;
         this.registry = registry;
         this.logSpace = logSpace;
@@ -103,7 +103,6 @@ public final class Sequencer {
      * gateways, which resend. Call it once in a duty cycle, so that every stop is reported.
      */
     public void updateAcceptance() {
-        clock.observeExecution();
         if (isAccepting && (!canAppendBatches() || raft.getTerm() != acceptingTerm)) {
             isAccepting = false;
             inputs.clear();

@@ -10,6 +10,7 @@ import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Excludes a silent minority of the gateways from the witnesses through the log, and readmits them (journal/witness-set.md).
  *
- * <p>A recovery does without a gateway if the {@link ExclusionRecord}s of a majority of the gateways name it. So a leader names
+ * <p>A recovery does without a gateway if the {@link ExclusionRecord}s of a majority of the gateways name it, and no later
+ * record or log entry of an answering server admits it. So a leader names
  * a gateway only after its exclusion is committed, and readmits it only once no such majority can remain. Timeouts only start a
  * change, so safety does not depend on them.
  */
@@ -56,11 +58,20 @@ public final class WitnessSet {
         lastSampleNs = nowNs;
     }
 
-    /** Returns the shards that have not answered, and whose exclusion the answers do not prove. */
-    public Set<Integer> listMissingShards(Set<Integer> answeredShardIds) {
+    /** Returns the latest record that any shard has reported. */
+    public ExclusionRecord findLatestRecord() {
+        return Arrays.stream(shards.getShards())
+                .map(shard -> shard.exclusionRecord)
+                .max(Comparator.comparingLong(ExclusionRecord::term).thenComparingLong(ExclusionRecord::logIndex))
+                .orElse(ExclusionRecord.NONE);
+    }
+
+    /** Returns the shards that have not answered, except those of {@code excludedGateways} whose exclusion the answers prove. */
+    public Set<Integer> listMissingShards(Set<Integer> answeredShardIds, Set<Integer> excludedGateways) {
         return Arrays.stream(shards.getShards())
                 .filter(shard -> !answeredShardIds.contains(shard.id)
-                        && !isExclusionProven(shard.getGatewayIndex(), answeredShardIds))
+                        && !(excludedGateways.contains(shard.getGatewayIndex())
+                                && isExclusionProven(shard.getGatewayIndex(), answeredShardIds)))
                 .map(shard -> shard.id)
                 .collect(Collectors.toUnmodifiableSet());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.operator.leadership.LeaderPlacement.Choice;
 import com.lucerna.exchange.operator.leadership.LeaderPlacement.Criterion;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,8 @@ class LeaderPlacementTest {
     private static final long MS = 1_000_000;
 
     private static NodeHealth createHealth(boolean canLead, int shardCount, long delayMs, long failedDelayMs) {
-        return new NodeHealth(canLead, false, shardCount, delayMs * MS, failedDelayMs * MS, true, 0);
+        return new NodeHealth(
+                canLead, LogSpaceLevel.AMPLE, false, shardCount, delayMs * MS, failedDelayMs * MS, true, 0);
     }
 
     private static @Nullable Choice chooseSuccessor(long roundTripMs, NodeHealth leader, NodeHealth... peers) {
@@ -85,7 +87,7 @@ class LeaderPlacementTest {
     void leaderWithoutLogSpaceChoosesWidestAndThenQuickestPeer() {
         assertThat(chooseSuccessor(
                         0,
-                        createHealth(false, 8, 1, 0),
+                        new NodeHealth(true, LogSpaceLevel.CLOSED_TO_NEW_ORDERS, false, 8, MS, 0, true, 0),
                         createHealth(true, 7, 1, 0),
                         createHealth(true, 8, 9, 0),
                         createHealth(true, 8, 5, 0)))
@@ -95,7 +97,8 @@ class LeaderPlacementTest {
     @ParameterizedTest(name = "preferredDelayMs={0}")
     @CsvSource({"70, true", "200, false"})
     void priorityExcusesDistanceButNoQueueing(long preferredDelayMs, boolean isPreferredLeading) {
-        var preferred = new NodeHealth(true, false, 8, preferredDelayMs * MS, 0, true, NodeHealth.SITE_PRIORITY);
+        var preferred = new NodeHealth(
+                true, LogSpaceLevel.AMPLE, false, 8, preferredDelayMs * MS, 0, true, NodeHealth.SITE_PRIORITY);
         NodeHealth other = createHealth(true, 8, 20, 0);
 
         assertThat(chooseSuccessor(35, other, preferred) != null).isEqualTo(isPreferredLeading);
@@ -120,6 +123,7 @@ class LeaderPlacementTest {
     private static NodeHealth drawHealth(SplittableRandom random) {
         return new NodeHealth(
                 random.nextInt(8) > 0,
+                List.of(LogSpaceLevel.values()).get(Math.max(0, random.nextInt(-4, LogSpaceLevel.values().length))),
                 random.nextInt(8) == 0,
                 random.nextInt(3),
                 random.nextLong(150 * MS),

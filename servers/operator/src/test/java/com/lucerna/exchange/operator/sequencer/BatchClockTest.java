@@ -23,7 +23,8 @@ class BatchClockTest {
         var executedTimes = new EngineTimes();
         var clock = new BatchClock(
                 new LogClock(0, 1, () -> START_TIME_MS + (elapsedNs + phaseNs) / NS_PER_MS, () -> elapsedNs),
-                executedTimes);
+                executedTimes,
+                () -> false);
         ClusterState state = ClusterState.createGenesis(1, RulesVersion.V5);
         var random = new SplittableRandom(1);
         Set<Long> offsetsMs = new HashSet<>();

@@ -77,6 +77,17 @@ public final class GatewayServer extends Server {
         return restart;
     }
 
+    public void saveDiskImage() {
+        disk.saveImage();
+    }
+
+    /** Kills the gateway and replaces its disk with the last saved image; the returned action starts it. */
+    public Runnable rollBackDisk() {
+        Runnable restart = kill();
+        disk.restoreImage();
+        return restart;
+    }
+
     /** Starts to move the clients to other gateways; the returned action restarts the gateway. */
     public Runnable drain() {
         shards.forEach(GatewayShard::requestDrain);

@@ -19,6 +19,7 @@ final class SimulatedWitnessDisk {
     private final long meanSyncNs;
     private final ByteBuffer pageCache = ByteBuffer.allocate(UnsyncedWatermarks.MEMORY_BYTES);
     private WitnessState durableState = WitnessState.EMPTY;
+    private WitnessState imageState = WitnessState.EMPTY;
     private @Nullable WitnessState stateInFlight;
     private long completionNs;
     private int stallCount;
@@ -87,9 +88,21 @@ final class SimulatedWitnessDisk {
         Arrays.fill(pageCache.array(), (byte) 0);
     }
 
+    void saveImage() {
+        imageState = durableState;
+    }
+
+    void restoreImage() {
+        replaceState(imageState);
+    }
+
     void wipeState() {
+        replaceState(WitnessState.EMPTY);
+    }
+
+    private void replaceState(WitnessState state) {
         dropPageCache();
-        durableState = WitnessState.EMPTY;
+        durableState = state;
         stateInFlight = null;
     }
 }

@@ -51,6 +51,45 @@ class PartialFailureTest {
         assertThat(result.refusedCount()).isZero();
     }
 
+    /** With 6% free, only risk-reducing commands are admitted. */
+    @ParameterizedTest(name = "freePercent={0}")
+    @ValueSource(ints = {15, 6})
+    void leaderThatIsCutOffFromGatewaysHandsOverWhileAllLogsAreNearlyFull(int freePercent) {
+        assertPasses(3, 20_000, 16 << 20, simulation -> {
+            simulation.waitUntilHealthy();
+            Runnable freeLogs = Scripts.injectOnAll(
+                    simulation, operator -> operator.limitLogSpace((16L << 20) * freePercent / 100));
+            simulation.runForMs(500);
+            OperatorServer leader = getLeader(simulation);
+            Runnable heal =
+                    simulation.injector.partitionHosts(List.of(leader.getHost()), simulation.listGatewayHosts());
+
+            simulation.runForMs(1_000);
+
+            assertThat(getLeader(simulation)).isNotEqualTo(leader);
+            heal.run();
+            freeLogs.run();
+        });
+    }
+
+    @Test
+    void operatorIsHealthyOnlyOnceItHasCaughtUp() {
+        assertPasses(3, 2_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            simulation.runForMs(3_000);
+            OperatorServer follower = Scripts.listFollowers(simulation).getFirst();
+            long missedPosition = leader.createReport().verifiedPosition();
+            Runnable repairDisk = follower.slowDisks(0, 200);
+            follower.kill().run();
+
+            simulation.environment.scheduler().runUntil(() -> follower.matchesReport(OperatorReport::canServe), 10_000);
+
+            assertThat(follower.createReport().canServe()).isTrue();
+            assertThat(follower.createReport().verifiedPosition()).isGreaterThanOrEqualTo(missedPosition);
+            repairDisk.run();
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void leaderThatIsCutOffFromTheRegistryHandsOverToAnOperatorThatIsNot(int operatorCount) {

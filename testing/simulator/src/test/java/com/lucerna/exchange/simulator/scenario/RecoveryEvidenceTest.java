@@ -74,6 +74,36 @@ class RecoveryEvidenceTest {
         checkRollbackIsExposed(simulation -> restartGateways(simulation, GatewayServer::wipeDisk));
     }
 
+    /** A leader that has lost its majority still sends its commit index, which precedes the last release. */
+    @Test
+    void emptyGatewayIsNoWitnessAfterHearingOnlyADeposedLeader() {
+        assertPasses(3, 20_000, simulation -> {
+            simulation.waitUntilHealthy();
+            OperatorServer deposed = Scripts.getLeader(simulation);
+            List<OperatorServer> others = Scripts.listFollowers(simulation);
+            simulation.getActiveCluster().saveDiskImages();
+            Runnable heal = simulation.injector.partitionHosts(List.of(deposed.getHost()), listHosts(others));
+            Runnable resumeDeposed = deposed.pause();
+            simulation.workload.placeRestingOrders(3);
+            simulation.environment.executions().allowRevokedCommits();
+            Runnable startHolder = others.getFirst().kill();
+            Runnable startRolledBack = others.getLast().rollBackDisks(2);
+            restartGateways(simulation, GatewayServer::wipeDisk);
+            simulation.runForMs(100);
+            resumeDeposed.run();
+            simulation.runForMs(500);
+            deposed.kill().run();
+            heal.run();
+            startRolledBack.run();
+            simulation.runForMs(6_000);
+
+            assertThat(simulation.getActiveCluster().listReports())
+                    .hasSize(2)
+                    .allMatch(report -> report.log().leaderId() < 0);
+            startHolder.run();
+        });
+    }
+
     @Test
     void gatewaysRememberWhatTheyReleasedJustBeforeAPowerLoss() {
         checkRollbackIsExposed(simulation -> restartGateways(simulation, GatewayServer::cutPower));

@@ -8,10 +8,14 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
+import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,6 +90,92 @@ class SteadyTimeTest {
             restart.run();
             assertThat(upgrade.waitForOutcome()).isTrue();
             upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 800, -800})
+    void timerRunsDuringThePauseOfAnAdoption(long greenErrorMs) {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            var upgrade = new Upgrade(simulation, 3, /* adoptsState= */ true);
+            upgrade.green.listHosts().forEach(host -> host.setClockOffsetMs(greenErrorMs));
+            upgrade.startGreen();
+            upgrade.announce();
+            upgrade.runToStep(Upgrade.Step.BLUE_SEALED);
+            Runnable resume = FaultInjector.combineActions(upgrade.green.getOperators().stream()
+                    .map(OperatorServer::pause)
+                    .toList());
+            simulation.runForMs(3_000);
+            resume.run();
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    /** The new cluster executes the last batches of the old one late. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 800})
+    void timerRunsWhileTheNewClusterLags(long greenErrorMs) {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.green.listHosts().forEach(host -> host.setClockOffsetMs(greenErrorMs));
+            upgrade.startGreen();
+            upgrade.announce();
+            Runnable repair = FaultInjector.combineActions(upgrade.green.getOperators().stream()
+                    .map(operator -> operator.delayLogSyncs(40))
+                    .toList());
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            repair.run();
+            upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    @ParameterizedTest(name = "step={0} blueErrorMs={1}")
+    @CsvSource({"BLUE_COMMITTED, 0", "GREEN_ACTIVE, 0", ", 0", ", 3600000"})
+    void restartOfBothClustersAfterAHandoffCountsTheOutage(Upgrade.@Nullable Step step, long blueErrorMs) {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            upgrade.announce();
+            upgrade.runToStep(step == null ? Upgrade.Step.GREEN_ACTIVE : step);
+            simulation.runForMs(step == null ? 300 : 0);
+            Runnable restart = FaultInjector.combineActions(
+                    Stream.concat(upgrade.blue.getOperators().stream(), upgrade.green.getOperators().stream())
+                            .map(OperatorServer::kill)
+                            .toList());
+            Runnable startGateways = FaultInjector.combineActions(
+                    simulation.gateways.stream().map(GatewayServer::kill).toList());
+            upgrade.blue.listHosts().forEach(host -> host.setClockOffsetMs(blueErrorMs));
+            simulation.runForMs(6_000);
+            restart.run();
+            simulation.runForMs(1_000);
+            startGateways.run();
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    @Test
+    void changesOfLeaderOverSlowLinksMoveNoTimer() {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            List<Host> hosts = simulation.getActiveCluster().listHosts();
+            LongConsumer delayLinks = delayMs -> IntStream.range(0, hosts.size())
+                    .forEach(index -> simulation
+                            .environment
+                            .fabric()
+                            .delayRoutes(hosts.get(index), hosts.get((index + 1) % hosts.size()), delayMs));
+            delayLinks.accept(15);
+            // The estimate of the round trip rises slowly.
+            simulation.runForMs(7_000);
+            for (int transferCount = 0; transferCount < 6; transferCount++) {
+                OperatorServer successor = Scripts.listFollowers(simulation).getFirst();
+                successor.requestLeadership();
+                simulation.waitUntil(
+                        "the transfer",
+                        () -> successor.equals(simulation.getActiveCluster().findLeader()));
+                simulation.runForMs(1_200);
+            }
+            delayLinks.accept(0);
         });
     }
 

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExclusionNoticeDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OutputsDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
@@ -22,6 +23,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** In each test, gateway 0 is silent for long enough to be excluded from the witnesses. */
 class WitnessSetTest {
@@ -193,6 +196,60 @@ class WitnessSetTest {
                 assertThat(report.log().leaderId()).isNegative();
                 assertThat(report.awaitedServers()).contains("gateway-0");
             });
+            startHolder.run();
+            startReleaser.run();
+        });
+    }
+
+    /**
+     * Only one answering operator's log, or with {@code isReadmissionInSnapshot} its snapshot, has the readmission. With five operators,
+     * the three that were rolled back are a majority without it.
+     */
+    @ParameterizedTest(name = "operatorCount={0} isReadmissionInSnapshot={1} isLaggingRestarted={2}")
+    @CsvSource({"3, false, true", "3, true, true", "3, false, false", "5, false, true", "5, false, false"})
+    void readmissionInOneLogExposesRolledBackRecords(
+            int operatorCount, boolean isReadmissionInSnapshot, boolean isLaggingRestarted) {
+        var shape = new Shape(
+                operatorCount,
+                List.of(1, 2, 1),
+                isReadmissionInSnapshot ? 500 : 20_000,
+                100_000,
+                300_000,
+                16 << 20,
+                40);
+        Scripts.assertPassesUntraced(shape, simulation -> {
+            simulation.waitUntilHealthy();
+            GatewayServer releaser = simulation.gateways.getFirst();
+            Runnable readmit = releaser.kill();
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            simulation.getActiveCluster().saveDiskImages();
+            simulation.gateways.forEach(GatewayServer::saveDiskImage);
+            readmit.run();
+            simulation.runForMs(1_500);
+            Runnable startOthers = injectOnOtherGateways(simulation, GatewayServer::rollBackDisk);
+            simulation.waitUntilHealthy();
+
+            OperatorServer holder = Scripts.getLeader(simulation);
+            List<OperatorServer> followers = Scripts.listFollowers(simulation);
+            OperatorServer lagging = followers.getLast();
+            Runnable reconnectLagging = isLaggingRestarted
+                    ? lagging.kill()
+                    : simulation.injector.partitionHosts(List.of(lagging.getHost()), simulation.listServerHosts());
+            simulation.workload.placeRestingOrders(3);
+            simulation.environment.executions().allowRevokedCommits();
+            Runnable startHolder = holder.kill();
+            Runnable startReleaser = releaser.kill();
+            followers.subList(0, followers.size() - 1).stream()
+                    .map(follower -> follower.rollBackDisks(2))
+                    .toList()
+                    .forEach(Runnable::run);
+            List.of(reconnectLagging, startOthers).forEach(Runnable::run);
+            simulation.runForMs(8_000);
+
+            assertThat(simulation.getActiveCluster().listReports())
+                    .hasSize(operatorCount - 1)
+                    .allMatch(report -> report.role() != OperatorRole.LEADER);
+            assertThat(followers.getFirst().createReport().awaitedServers()).contains("gateway-0");
             startHolder.run();
             startReleaser.run();
         });

@@ -1,0 +1,102 @@
+package com.lucerna.exchange.operator.replica;
+
+import com.lucerna.exchange.consensus.EntryType;
+import com.lucerna.exchange.consensus.LogReader;
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.protocol.ExclusionRecord;
+import com.lucerna.exchange.replication.state.EntryKind;
+import com.lucerna.exchange.replication.state.LogEntry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the witness sets of the submitted state and of the later log entries, which cannot execute without a leader. */
+final class WitnessSetScanner {
+    private static final int MAX_ENTRIES_PER_CYCLE = 1024;
+
+    private record LoggedSet(long term, long index, Set<Integer> excludedGateways) {}
+
+    private final RaftLog log;
+    private final Replica replica;
+    private final LogEntry entry = new LogEntry();
+    private final List<LoggedSet> loggedSets = new ArrayList<>();
+    private @Nullable LogReader reader;
+    private long scannedTerm;
+    private long scannedIndex = -1;
+
+    WitnessSetScanner(RaftLog log, Replica replica) {
+        this.log = log;
+        this.replica = replica;
+    }
+
+    /** Reads further entries, and returns their count. */
+    int scanEntries() {
+        long submittedIndex = replica.getProgress().getSubmittedIndex();
+        if (!replica.isLoaded() || submittedIndex < log.getBaseIndex() || submittedIndex > log.getLastIndex()) {
+            return 0;
+        }
+        if (scannedIndex < submittedIndex || !isScanValid()) {
+            scannedIndex = submittedIndex;
+            scannedTerm = log.getTerm(submittedIndex);
+            loggedSets.clear();
+            loggedSets.add(new LoggedSet(
+                    scannedTerm, scannedIndex, replica.getSubmittedState().getExcludedGateways()));
+        }
+        if (reader == null) {
+            reader = log.openReader();
+        }
+        int entryCount = 0;
+        for (;
+                entryCount < MAX_ENTRIES_PER_CYCLE
+                        && scannedIndex < log.getLastIndex()
+                        && reader.tryRead(scannedIndex + 1);
+                entryCount++) {
+            scannedIndex++;
+            scannedTerm = reader.getTerm();
+            if (reader.getType() == EntryType.APPLICATION
+                    && entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength())
+                                    .getKind()
+                            == EntryKind.WITNESS_SET) {
+                loggedSets.add(new LoggedSet(
+                        scannedTerm,
+                        scannedIndex,
+                        ExclusionRecord.decodeMask(entry.getBuffer(), entry.getPayloadOffset())));
+            }
+        }
+        return entryCount;
+    }
+
+    /** Returns false after a truncation or a pruning of the last scanned entry. */
+    private boolean isScanValid() {
+        return scannedIndex >= log.getBaseIndex()
+                && scannedIndex <= log.getLastIndex()
+                && log.getTerm(scannedIndex) == scannedTerm;
+    }
+
+    boolean isScanComplete() {
+        return scannedIndex == log.getLastIndex() && isScanValid();
+    }
+
+    /** Returns the gateways that any scanned set after the entry at {@code (term, index)} admits. */
+    Set<Integer> listAdmittedGateways(long term, long index) {
+        var admitted = new BitSet();
+        for (LoggedSet logged : loggedSets) {
+            if (logged.term() > term || (logged.term() == term && logged.index() > index)) {
+                var members = new BitSet();
+                members.set(0, ExclusionRecord.MASK_BYTES * Byte.SIZE);
+                logged.excludedGateways().forEach(members::clear);
+                admitted.or(members);
+            }
+        }
+        return ExclusionRecord.decodeMask(admitted.toByteArray());
+    }
+
+    /** Frees the read-ahead. The next scan continues after the last scanned entry. */
+    void closeReader() {
+        CloseHelper.close(reader);
+        reader = null;
+    }
+}
