@@ -401,7 +401,8 @@ public final class ExchangeSession {
             hasLoggedIn = true;
             requests.startAfter(reply.lastSequence());
         } else if (reply.lastSequence() > requests.getHighestSentSequence()) {
-            handleFailure("another client used this session up to sequence=" + reply.lastSequence());
+            handleFailure("another client used this session, or the exchange freed it while it was disconnected;"
+                    + " lastSequence=" + reply.lastSequence());
             return;
         }
         accountId = reply.accountId();

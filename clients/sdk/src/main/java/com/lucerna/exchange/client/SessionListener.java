@@ -26,7 +26,7 @@ public interface SessionListener extends StreamListener {
     /** Called on a slot of the web API when the listen keys before {@code generation} have ended. It may repeat. */
     default void onListenKeyEnded(int generation) {}
 
-    /** Called when the session gives up for good: its key is not accepted, or another client took its slot. */
+    /** Called when the session gives up for good: its key is not accepted, another client took its slot, or the exchange freed it. */
     default void onFailure(String reason) {}
 
     /** The final outcome of a request that was logged and executed, which may be a business reject. */

@@ -104,6 +104,16 @@ public record Rules(int version) {
         return version >= RulesVersion.V5;
     }
 
+    /** A login at a limit of sessions frees an idle one. */
+    public boolean freesIdleSessions() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** Earlier rules accept a login whatever sub-account it selects, and leave the refusal to the gateway. */
+    public boolean checksSubAccountAtLogin() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean storesResultTime() {
         return version >= RulesVersion.V3;
     }

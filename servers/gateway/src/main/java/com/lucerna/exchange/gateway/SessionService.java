@@ -248,12 +248,16 @@ final class SessionService {
         parts.queue().setState(pending.entry(), InputQueue.DONE);
         ClientConnection client = pending.client();
         if (pending.kind() == LoginKind.REVALIDATION) {
-            if (login.status() == LoginStatus.ACCEPTED) {
+            if (login.status() != LoginStatus.ACCEPTED) {
+                endSession(client, getEndReason(client, login));
+            } else if (login.sessionId() != client.sessionId || login.connectionId() != client.connectionId) {
+                // The engine had ended and freed the session, so the repeat has started another.
+                enqueueDisconnect(login.sessionId(), login.connectionId(), /* isCleanLogout= */ true);
+                endSession(client, SessionEndReason.GATEWAY_LOST);
+            } else {
                 gateway.setRateLimit(client.budgetAccountId, login.requestsPerSecond(), login.position());
                 sendListenKeyEnd(client, login.listenKeyGeneration());
                 parts.clients().confirmSession(client);
-            } else {
-                endSession(client, getEndReason(client, login));
             }
             return;
         }
@@ -263,13 +267,18 @@ final class SessionService {
         }
         ClientConnection predecessor = parts.clients().findSession(login.sessionId());
         if (predecessor != null) {
-            endSession(predecessor, SessionEndReason.SUPERSEDED);
+            // The id of a freed session passes to another key or slot.
+            boolean isSameSession = predecessor.keyId == client.keyId
+                    && decodeLoginInput(predecessor).slot()
+                            == decodeLoginInput(client).slot();
+            endSession(predecessor, isSameSession ? SessionEndReason.SUPERSEDED : SessionEndReason.GATEWAY_LOST);
         }
         client.sessionId = login.sessionId();
         client.connectionId = login.connectionId();
         if (client.state == ClientConnection.State.CLOSED) {
             logDisconnect(client, /* isCleanLogout= */ false);
         } else if (client.subAccountId != 0 && client.subAccountId != login.accountId()) {
+            // From rules version 6 on, the engine refuses this login itself.
             logDisconnect(client, /* isCleanLogout= */ true);
             rejectLogin(client, LoginStatus.UNKNOWN_SUB_ACCOUNT, 0);
         } else {
@@ -405,15 +414,19 @@ final class SessionService {
 
     /** Logs the end of a connection. The engine ignores it if a later connection holds the session. */
     void logDisconnect(ClientConnection client, boolean isCleanLogout) {
-        parts.queue()
-                .begin(disconnectEncoder)
-                .sessionId(client.sessionId)
-                .connectionId(client.connectionId)
-                .isCleanLogout(isCleanLogout ? Flag.YES : Flag.NO);
-        long entry = parts.queue().commit(disconnectEncoder, InputQueue.AWAITING_BARRIER, 0, parts.getTimeNs());
+        long entry = enqueueDisconnect(client.sessionId, client.connectionId, isCleanLogout);
         if (client.cancelsOnDisconnect && !isCleanLogout) {
             disconnects.addDisconnect(entry, client, parts.getTimeNs());
         }
+    }
+
+    private long enqueueDisconnect(int sessionId, int connectionId, boolean isCleanLogout) {
+        parts.queue()
+                .begin(disconnectEncoder)
+                .sessionId(sessionId)
+                .connectionId(connectionId)
+                .isCleanLogout(isCleanLogout ? Flag.YES : Flag.NO);
+        return parts.queue().commit(disconnectEncoder, InputQueue.AWAITING_BARRIER, 0, parts.getTimeNs());
     }
 
     /** Ends the logins that have waited too long. Only one that never left this shard can be refused. */

@@ -61,6 +61,8 @@ class AccountChangeTest {
                 new LoginOutputEncoder(),
                 login -> login.loginId(fixture.leader.lastLoginId)
                         .status(LoginStatus.ACCEPTED)
+                        .sessionId(client.sessionId)
+                        .connectionId(client.connectionId)
                         .accountId(fixture.accountId)
                         .requestsPerSecond(1)
                         .position(20)

@@ -152,6 +152,22 @@ class SessionTest {
     }
 
     @Test
+    void endsASessionThatWasFreedBeforeItsRevalidation() {
+        TestClient client = fixture.logIn(1, 0);
+        fixture.electLeader(1);
+        fixture.advance(1_100);
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+        fixture.leader.sendOutput(encode(
+                new LoginOutputEncoder(),
+                login -> login.loginId(fixture.leader.lastLoginId)
+                        .status(LoginStatus.ACCEPTED)
+                        .sessionId(2)
+                        .connectionId(7)));
+        assertThat(client.takeReceived()).containsExactly("closing SESSION_LOST");
+        assertThat(fixture.leader.takeReceived()).containsExactly("disconnect clean=YES", "disconnect clean=NO");
+    }
+
+    @Test
     void drainsOnceClientsHaveMoved() {
         TestClient client = fixture.logIn(1, 0);
         fixture.shard.requestDrain();
@@ -506,7 +522,7 @@ class SessionTest {
         fixture.leader.sendOutput(encode(
                 new LoginOutputEncoder(),
                 login ->
-                        login.loginId(fixture.leader.lastLoginId).status(status).connectionNumber(connectionNumber)));
+                        login.loginId(fixture.leader.lastLoginId).status(status).sessionId(1).connectionId(1).connectionNumber(connectionNumber)));
         fixture.runUntilIdle();
     }
 }

@@ -149,7 +149,8 @@ final class ShardFixture {
 
     void acceptLogin(TestClient client, int sessionId, long lastSequence) {
         client.sessionId = sessionId;
-        client.connectionId = ++connectionCount;
+        // A revalidation keeps its connection id.
+        client.connectionId = client.connectionId == 0 ? ++connectionCount : client.connectionId;
         leader.sendOutput(encode(
                 new LoginOutputEncoder(),
                 login -> login.loginId(leader.lastLoginId)

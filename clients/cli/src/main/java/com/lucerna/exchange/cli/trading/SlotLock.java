@@ -17,16 +17,21 @@ record SlotLock(int slot, FileChannel channel) implements AutoCloseable {
     /** Commands use slots of their own, so that they never end the connection of a trading program. */
     private static final int FIRST_SLOT = 200;
 
-    private static final int SLOT_COUNT = 32;
+    /** Half of an owner key's sessions, so that commands alone never make the exchange free a program's session. */
+    private static final int SLOT_COUNT = 16;
+
+    /** Commands of earlier releases share the lock file, and use this many slots. */
+    private static final int LOCK_BYTES_PER_KEY = 32;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(5);
 
-    /** Waits for a free slot of the key. Each slot is one byte of an empty lock file. */
+    /** Waits for a free slot of the key, drawn at random because other machines may use that key. Each is one byte of an empty lock file. */
     static SlotLock acquireSlot(int keyId) throws IOException {
         Path file = Path.of(System.getProperty("java.io.tmpdir"), "lucerna-slots-" + System.getProperty("user.name"));
         FileChannel channel = FileChannel.open(file, CREATE, WRITE, NOFOLLOW_LINKS);
         while (true) {
             int index = ThreadLocalRandom.current().nextInt(SLOT_COUNT);
-            if (tryLockByte(channel, Integer.toUnsignedLong(keyId) * SLOT_COUNT + index)) {
+            if (tryLockByte(channel, Integer.toUnsignedLong(keyId) * LOCK_BYTES_PER_KEY + index)) {
                 return new SlotLock(FIRST_SLOT + index, channel);
             }
             LockSupport.parkNanos(RETRY_DELAY.toNanos());

@@ -209,13 +209,7 @@ public final class StateLoader implements AutoCloseable {
         long key = state.sessions.findKey(SessionRecord.KEY_ID.get(source));
         buffer.checkField(
                 key != NO_RECORD && sessionId == state.sessions.getSessionCount() + 1, "sessionId", sessionId);
-        long session = state.sessions.createSession(key, SessionRecord.SLOT.get(source));
-        if (SessionRecord.IS_CONNECTED.get(source) != 0) {
-            state.sessions.setConnected(session, SessionRecord.SHARD_ID.get(source));
-        }
-        state.sessions.setDisconnectScope(
-                session, SessionRecord.HAS_SESSION_SCOPE.get(source) != 0, SessionRecord.SPARES_STOPS.get(source) != 0);
-        SessionRecord.CODEC.copyFields(source, session);
+        long session = state.sessions.restoreSession(key, source);
         if (SessionRecord.IS_TIMER_ARMED.get(source) != 0) {
             state.timers.armDisconnectTimer(session, SessionRecord.TIMER_DEADLINE_MS.get(source));
         }

@@ -148,6 +148,9 @@ public final class ExchangeState implements Cloneable {
             unconfirmedStep.endStep(/* isUndone= */ true);
         }
         if (rulesVersion < rules.version()) {
+            if (!new Rules(rulesVersion).freesIdleSessions()) {
+                sessions.clearDisconnectTimes();
+            }
             if (rules.storesListenKeys() && !new Rules(rulesVersion).storesListenKeys()) {
                 LegacyListenKeys.exportRegisters(this);
             }

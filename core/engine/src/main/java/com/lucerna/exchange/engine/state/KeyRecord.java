@@ -4,7 +4,6 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
-import com.lucerna.exchange.engine.memory.RecordList;
 import java.util.List;
 
 /** An API key. It holds no secret. */
@@ -19,13 +18,8 @@ public final class KeyRecord {
     public static final Field.Uint8 IS_REVOKED = LAYOUT.addUint8("isRevoked");
     /** Derived. */
     public static final Field.Uint16 SESSION_COUNT = LAYOUT.addUint16("sessionCount");
-    /** Derived: the key's sessions, by session id. */
-    public static final RecordList SESSIONS = new RecordList(
-            SessionRecord.TYPE,
-            LAYOUT.addInt32("firstSession"),
-            LAYOUT.addInt32("lastSession"),
-            SessionRecord.KEY_PREVIOUS,
-            SessionRecord.KEY_NEXT);
+    /** Derived: the key's session with the lowest id. */
+    static final Field.Int32 FIRST_SESSION = LAYOUT.addInt32("firstSession");
 
     /** The listen keys of all earlier generations have ended. */
     public static final Field.Int32 LISTEN_KEY_GENERATION = LAYOUT.addInt32("listenKeyGeneration");

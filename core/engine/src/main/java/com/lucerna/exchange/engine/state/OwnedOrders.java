@@ -116,6 +116,38 @@ public final class OwnedOrders {
         refreshAllSides(-SessionRecord.SESSION_ID.get(session), SessionRecord.ACCOUNT_ID.get(session));
     }
 
+    /** Returns whether an order that the session has invalidated awaits its removal. */
+    public boolean hasInvalidatedOrdersOfSession(long session) {
+        long owner = -SessionRecord.SESSION_ID.get(session);
+        for (SortedIndex orders : ordersByShard) {
+            for (long order = findFirstOrder(orders, owner, 0);
+                    order != NO_RECORD;
+                    order = findFirstOrder(orders, owner, getSideKey(order) + 1)) {
+                if (isInvalidatedBySession(order)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Takes a session from its orders, which stay open. It must have invalidated none of them. */
+    public void releaseOrders(long session) {
+        long owner = -SessionRecord.SESSION_ID.get(session);
+        for (SortedIndex orders : ordersByShard) {
+            for (long order; (order = findFirstOrder(orders, owner, 0)) != NO_RECORD; ) {
+                orders.removeEntry(owner, getOrderKey(order));
+                long extension = knownOrders.getExtension(order);
+                knownOrders.extensions.prepareWrite(extension);
+                OrderExtensionRecord.SESSION_ID.set(extension, 0);
+                if (OrderExtensionRecord.GROUP_KEY.get(extension) == 0) {
+                    knownOrders.table.prepareWrite(order);
+                    OrderRecord.ATTRIBUTES.set(order, OrderRecord.ATTRIBUTES.get(order) & ~OrderRecord.HAS_OWNER);
+                }
+            }
+        }
+    }
+
     public boolean isInvalidated(long order) {
         return OrderRecord.hasAttribute(order, OrderRecord.HAS_OWNER)
                 && (isInvalidatedByGroup(order) || isInvalidatedBySession(order));

@@ -53,13 +53,16 @@ public final class SessionRecord {
     /** The id up to which the session's {@link OwnedOrders} are invalidated. */
     static final Field.Int64 INVALIDATED_ORDER_ID = LAYOUT.addInt64("invalidatedOrderId");
 
+    /** The steady time at which the last connection ended. It is 0 while the session is connected, and before rules version 6. */
+    static final Field.Uint48 DISCONNECT_TIME_MS = LAYOUT.addUint48("disconnectTimeMs");
+
     public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
     public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
     /** What an {@link LegacyClockStep} has done to the armed timer. It is 0 outside one. */
     static final Field.Uint8 STEP_STATE = LAYOUT.addUint8("stepState");
 
-    static final Field.Int32 KEY_PREVIOUS = LAYOUT.addInt32("keyPrevious");
+    /** Derived: the key's session with the next higher id. */
     static final Field.Int32 KEY_NEXT = LAYOUT.addInt32("keyNext");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
@@ -81,7 +84,9 @@ public final class SessionRecord {
                     SUPERSEDED_ORDER_ID,
                     HAS_SESSION_SCOPE,
                     SPARES_STOPS,
-                    INVALIDATED_ORDER_ID))
+                    INVALIDATED_ORDER_ID,
+                    DISCONNECT_TIME_MS))
+            .introduceFields(RulesVersion.V6, DISCONNECT_TIME_MS)
             .introduceFields(RulesVersion.V5, HAS_SESSION_SCOPE, SPARES_STOPS, INVALIDATED_ORDER_ID)
             .introduceFields(RulesVersion.V4, STEP_STATE, SUPERSEDED_TIME_MS, SUPERSEDED_ORDER_ID);
 

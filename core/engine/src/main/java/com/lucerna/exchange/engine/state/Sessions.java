@@ -3,10 +3,14 @@ package com.lucerna.exchange.engine.state;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import java.util.stream.LongStream;
+import org.agrona.UnsafeApi;
 
 /** API keys and their sessions. */
 public final class Sessions {
@@ -19,6 +23,12 @@ public final class Sessions {
 
     /** Derived: the ids of the connected sessions, by (shardId, sessionId). */
     private final SortedIndex connectedIds;
+
+    /** Derived: all other sessions. */
+    private final DisconnectedSessions disconnected;
+
+    /** Derived: each session's account id as an int32, for threads that must not touch records which others write. */
+    private final Region accountIds;
 
     private final long sessionsAddress;
     private int keyCount;
@@ -34,7 +44,10 @@ public final class Sessions {
         keyIds = new IdSet(store, "key ids", EngineLimits.MAX_ID);
         assignedKeyIds = new AssignedIds(keyIds);
         results = new StoredResults(store);
-        connectedIds = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_SESSIONS));
+        Table nodes = SortedIndex.createNodeTable(store, EngineLimits.MAX_SESSIONS);
+        connectedIds = new SortedIndex(nodes);
+        disconnected = new DisconnectedSessions(table, keys, nodes);
+        accountIds = store.createRegion("account ids of sessions", (EngineLimits.MAX_SESSIONS + 1L) * Integer.BYTES);
         sessionsAddress = table.getAddress();
     }
 
@@ -92,19 +105,48 @@ public final class Sessions {
 
     /** Moves a writable session to {@code shardId}. */
     public void setConnected(long session, int shardId) {
-        setDisconnected(session);
+        unindexSession(session);
         SessionRecord.IS_CONNECTED.set(session, 1);
         SessionRecord.SHARD_ID.set(session, shardId);
-        int sessionId = SessionRecord.SESSION_ID.get(session);
-        connectedIds.addEntry(shardId, sessionId, sessionId);
+        SessionRecord.DISCONNECT_TIME_MS.set(session, 0);
+        indexSession(session);
     }
 
     /** The session must be writable. */
-    public void setDisconnected(long session) {
+    public void setDisconnected(long session, long disconnectTimeMs) {
+        unindexSession(session);
+        SessionRecord.IS_CONNECTED.set(session, 0);
+        SessionRecord.DISCONNECT_TIME_MS.set(
+                session, Math.clamp(disconnectTimeMs, 0, DisconnectedSessions.MAX_CLOCK_MS));
+        indexSession(session);
+    }
+
+    private void indexSession(long session) {
+        int sessionId = SessionRecord.SESSION_ID.get(session);
+        if (SessionRecord.IS_CONNECTED.get(session) != 0) {
+            connectedIds.addEntry(SessionRecord.SHARD_ID.get(session), sessionId, sessionId);
+        } else {
+            disconnected.addSession(session);
+        }
+    }
+
+    private void unindexSession(long session) {
         if (SessionRecord.IS_CONNECTED.get(session) != 0) {
             connectedIds.removeEntry(SessionRecord.SHARD_ID.get(session), SessionRecord.SESSION_ID.get(session));
-            SessionRecord.IS_CONNECTED.set(session, 0);
+        } else {
+            disconnected.removeSession(session);
         }
+    }
+
+    public DisconnectedSessions getDisconnected() {
+        return disconnected;
+    }
+
+    /** Returns the account id of a session without a read of its record, or 0 for an unknown {@code sessionId}. */
+    public int getAccountId(int sessionId) {
+        return sessionId >= 1 && sessionId < table.getIndexLimit()
+                ? UnsafeApi.getInt(accountIds.getAddress() + (long) sessionId * Integer.BYTES)
+                : 0;
     }
 
     /** Returns the session with the lowest id that is connected on {@code shardId}, or no record. */
@@ -128,24 +170,100 @@ public final class Sessions {
     }
 
     public long findSessionOfKey(long key, int slot) {
-        long session = KeyRecord.SESSIONS.findFirst(table.getAddress(), key);
+        long session = table.findRecord(KeyRecord.FIRST_SESSION.get(key));
         while (session != NO_RECORD && SessionRecord.SLOT.get(session) != slot) {
-            session = KeyRecord.SESSIONS.findNext(table.getAddress(), session);
+            session = findNextSessionOfKey(session);
         }
         return session;
     }
 
+    /** Returns a key's sessions, by session id. */
+    public LongStream listSessionsOfKey(long key) {
+        return LongStream.iterate(
+                table.findRecord(KeyRecord.FIRST_SESSION.get(key)),
+                session -> session != NO_RECORD,
+                this::findNextSessionOfKey);
+    }
+
+    private long findNextSessionOfKey(long session) {
+        return table.findRecord(SessionRecord.KEY_NEXT.get(session));
+    }
+
+    /** Returns the key's last session with an id below {@code sessionId}, or no record. */
+    private long findPreviousSessionOfKey(long key, int sessionId) {
+        long previous = NO_RECORD;
+        for (int nextId = KeyRecord.FIRST_SESSION.get(key);
+                nextId != NO_INDEX && nextId < sessionId;
+                nextId = SessionRecord.KEY_NEXT.get(previous)) {
+            previous = table.getRecord(nextId);
+        }
+        return previous;
+    }
+
+    /** Links {@code nextId} after {@code previous}, or first if that is no record, and returns the id that was there. */
+    private static int replaceLink(long key, long previous, int nextId) {
+        long owner = previous == NO_RECORD ? key : previous;
+        Field.Int32 link = previous == NO_RECORD ? KeyRecord.FIRST_SESSION : SessionRecord.KEY_NEXT;
+        int replacedId = link.get(owner);
+        link.set(owner, nextId);
+        return replacedId;
+    }
+
     /** Returns the writable record of a new session, which has the next session id. */
     public long createSession(long key, int slot) {
+        long session = allocateSession(key, slot);
+        indexSession(session);
+        return session;
+    }
+
+    /** As {@link #createSession}, with the fields of the decoded record {@code source}. */
+    public long restoreSession(long key, long source) {
+        long session = allocateSession(key, SessionRecord.SLOT.get(source));
+        setDisconnectScope(
+                session, SessionRecord.HAS_SESSION_SCOPE.get(source) != 0, SessionRecord.SPARES_STOPS.get(source) != 0);
+        SessionRecord.CODEC.copyFields(source, session);
+        indexSession(session);
+        return session;
+    }
+
+    /**
+     * Frees a disconnected session that has no timer and owns no order, and gives its record to a new session. The connection id
+     * continues, so no input of the freed session names a connection of the new one.
+     */
+    public void reassignSession(long session, long key, int slot, long lastSequence) {
+        unindexSession(session);
+        long previousKey = findKey(SessionRecord.KEY_ID.get(session));
+        replaceLink(
+                previousKey,
+                findPreviousSessionOfKey(previousKey, SessionRecord.SESSION_ID.get(session)),
+                SessionRecord.KEY_NEXT.get(session));
+        KeyRecord.SESSION_COUNT.set(previousKey, KeyRecord.SESSION_COUNT.get(previousKey) - 1);
+        setDisconnectScope(session, /* hasSessionScope= */ false, /* sparesStops= */ false);
+        results.discardResults(session, SessionRecord.RESULT_COUNT.get(session));
+        SessionRecord.INVALIDATED_ORDER_ID.set(session, 0);
+        SessionRecord.LAST_SEQUENCE.set(session, lastSequence);
+        SessionRecord.CONFIRMED_SEQUENCE.set(session, lastSequence);
+        attachSession(session, key, slot);
+        indexSession(session);
+    }
+
+    private long allocateSession(long key, int slot) {
         long session = table.allocateRecord();
         SessionRecord.SESSION_ID.set(session, table.getIndex(session));
+        accountIds.ensureUsed((long) table.getIndexLimit() * Integer.BYTES);
+        attachSession(session, key, slot);
+        return session;
+    }
+
+    private void attachSession(long session, long key, int slot) {
+        int sessionId = SessionRecord.SESSION_ID.get(session);
         SessionRecord.KEY_ID.set(session, KeyRecord.KEY_ID.get(key));
         SessionRecord.SLOT.set(session, slot);
         SessionRecord.ACCOUNT_ID.set(session, KeyRecord.ACCOUNT_ID.get(key));
+        UnsafeApi.putInt(accountIds.getAddress() + (long) sessionId * Integer.BYTES, KeyRecord.ACCOUNT_ID.get(key));
         SessionRecord.SCOPES.set(session, KeyRecord.SCOPES.get(key));
-        KeyRecord.SESSIONS.appendRecord(table.getAddress(), key, session);
+        SessionRecord.KEY_NEXT.set(session, replaceLink(key, findPreviousSessionOfKey(key, sessionId), sessionId));
         KeyRecord.SESSION_COUNT.set(key, KeyRecord.SESSION_COUNT.get(key) + 1);
-        return session;
     }
 
     long getLiveBytes() {
@@ -186,6 +304,17 @@ public final class Sessions {
         for (int sessionId = 1; sessionId <= getSessionCount(); sessionId++) {
             table.prepareWrite(table.getRecord(sessionId));
             SessionRecord.INVALIDATED_ORDER_ID.set(table.getRecord(sessionId), 0);
+        }
+    }
+
+    /** For a return to rules version 5. It creates no session in place of a freed one, because the limit that freed it still holds. */
+    void clearDisconnectTimes() {
+        for (int sessionId = 1; sessionId <= getSessionCount(); sessionId++) {
+            long session = table.getRecord(sessionId);
+            if (SessionRecord.DISCONNECT_TIME_MS.get(session) != 0) {
+                table.prepareWrite(session);
+                setDisconnected(session, 0);
+            }
         }
     }
 }

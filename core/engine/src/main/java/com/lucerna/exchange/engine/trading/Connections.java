@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
@@ -31,12 +30,13 @@ final class Connections {
     private static final long TOLERATED_DISCONNECT_DELAY_MS = 1_000;
 
     /** By then a client that has logged in again relies on the orders that it has found open. */
-    private static final long MAX_LATE_CANCEL_DELAY_MS = 5_000;
+    static final long MAX_LATE_CANCEL_DELAY_MS = 5_000;
 
     final ListenKeys listenKeys;
 
     private final ExchangeState state;
     private final Sessions sessions;
+    private final SessionAllocator allocator;
     private final EventWriter events;
     private final LoginOutputEncoder loginOutput = new LoginOutputEncoder();
     private final SessionEndedOutputEncoder sessionEnded = new SessionEndedOutputEncoder();
@@ -45,6 +45,7 @@ final class Connections {
         this.state = state;
         this.events = events;
         sessions = state.sessions;
+        allocator = new SessionAllocator(state, OwnerKeyQuotas.MAX_SESSIONS);
         listenKeys = new ListenKeys(state, events);
     }
 
@@ -57,7 +58,6 @@ final class Connections {
         return isPresent ? session : NO_RECORD;
     }
 
-    /** {@code subAccountId} affects only the output. */
     void logIn(LoginInputDecoder login, int subAccountId, int shardId) {
         long key = sessions.findKey(login.keyId());
         if (key == NO_RECORD || KeyRecord.IS_REVOKED.get(key) != 0) {
@@ -66,7 +66,6 @@ final class Connections {
         }
         long session = sessions.findSessionOfKey(key, login.slot());
         long connectionNumber = session == NO_RECORD ? 0 : SessionRecord.CONNECTION_NUMBER.get(session);
-        boolean hasQuota = session == NO_RECORD && state.owners.hasOwnerKey(KeyRecord.ACCOUNT_ID.get(key));
         boolean isRepeat = session != NO_RECORD
                 && isConnected(session)
                 && login.connectionNumber() == connectionNumber
@@ -75,23 +74,21 @@ final class Connections {
             acceptLogin(login, subAccountId, shardId, session);
         } else if (login.connectionNumber() <= connectionNumber) {
             beginLoginOutput(login, shardId, LoginStatus.STALE_CONNECTION).connectionNumber(connectionNumber);
-        } else if (session == NO_RECORD
-                && KeyRecord.SESSION_COUNT.get(key)
-                        >= (hasQuota ? OwnerKeyQuotas.MAX_SESSIONS_PER_KEY : EngineLimits.MAX_SESSIONS_PER_KEY)) {
-            beginLoginOutput(login, shardId, LoginStatus.WRONG_SLOT);
-        } else if (session == NO_RECORD
-                && sessions.getSessionCount()
-                        >= (hasQuota
-                                ? OwnerKeyQuotas.MAX_SESSIONS
-                                : state.getRules().getIdLimits().maxSessionCount())) {
-            beginLoginOutput(login, shardId, LoginStatus.UNAVAILABLE);
+        } else if (state.getRules().checksSubAccountAtLogin() && !canSelectAccount(key, subAccountId)) {
+            beginLoginOutput(login, shardId, LoginStatus.UNKNOWN_SUB_ACCOUNT);
         } else {
-            connectSession(
-                    login,
-                    subAccountId,
-                    shardId,
-                    session == NO_RECORD ? sessions.createSession(key, login.slot()) : session);
+            session = session == NO_RECORD ? allocator.allocateSession(key, login.slot()) : session;
+            if (session == NO_RECORD) {
+                beginLoginOutput(login, shardId, allocator.getRefusal(key));
+            } else {
+                connectSession(login, subAccountId, shardId, session);
+            }
         }
+    }
+
+    private boolean canSelectAccount(long key, int subAccountId) {
+        int accountId = KeyRecord.ACCOUNT_ID.get(key);
+        return subAccountId == 0 || subAccountId == accountId || state.owners.ownsAccount(accountId, subAccountId);
     }
 
     void disconnectSession(DisconnectInputDecoder disconnect) {
@@ -175,8 +172,7 @@ final class Connections {
     }
 
     void endSessionsOfKey(long key) {
-        long session = KeyRecord.SESSIONS.findFirst(sessions.table.getAddress(), key);
-        for (; session != NO_RECORD; session = KeyRecord.SESSIONS.findNext(sessions.table.getAddress(), session)) {
+        for (long session : sessions.listSessionsOfKey(key).toArray()) {
             endSession(session, SessionEndReason.KEY_REVOKED, 0);
         }
     }
@@ -241,7 +237,7 @@ final class Connections {
 
     private void markDisconnected(long session, boolean isClean, long usedGraceMs) {
         sessions.table.prepareWrite(session);
-        sessions.setDisconnected(session);
+        sessions.setDisconnected(session, state.getRules().freesIdleSessions() ? state.getSteadyMs() : 0);
         if (!isClean && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
             state.timers.armDisconnectTimer(
                     session,

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.engine.trading;
 
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
-
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.LegacyListenKeys;
@@ -87,8 +85,7 @@ final class ListenKeys {
     }
 
     private void notifySessions(long key) {
-        long session = KeyRecord.SESSIONS.findFirst(sessions.table.getAddress(), key);
-        for (; session != NO_RECORD; session = KeyRecord.SESSIONS.findNext(sessions.table.getAddress(), session)) {
+        for (long session : sessions.listSessionsOfKey(key).toArray()) {
             if (SessionRecord.IS_CONNECTED.get(session) != 0 && Limits.isWebSlot(SessionRecord.SLOT.get(session))) {
                 events.beginMessage(keyChanged, OutputRecord.ROUTE_GATEWAY, SessionRecord.SHARD_ID.get(session))
                         .sessionId(SessionRecord.SESSION_ID.get(session))

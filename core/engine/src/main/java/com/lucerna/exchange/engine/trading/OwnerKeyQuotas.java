@@ -16,7 +16,7 @@ final class OwnerKeyQuotas {
     /** The highest id of a sub-account or a created key, which is in the middle of the engine's range. */
     private static final int MAX_ASSIGNED_ID = 20_000_000;
 
-    /** No session is created while the exchange has this many. */
+    /** No session is added while the exchange has this many. */
     static final int MAX_SESSIONS = EngineLimits.MAX_SESSIONS / 2;
 
     private OwnerKeyQuotas() {}

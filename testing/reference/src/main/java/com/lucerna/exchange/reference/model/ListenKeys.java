@@ -62,6 +62,14 @@ final class ListenKeys {
         return storeLease(key, hasExpired ? new Lease(lease.generation + 1, 0) : lease);
     }
 
+    /** Must precede the freeing of {@code session}. */
+    void preserveRegister(Session session) {
+        if (session.slot == ListenKeyRegister.SLOT
+                && leasesByKeyId.getOrDefault(session.key.id(), UNUSED).equals(UNUSED)) {
+            leasesByKeyId.put(session.key.id(), decodeRegister(session));
+        }
+    }
+
     private Lease decodeRegister(Session session) {
         var register = ListenKeyRegister.decodeNumber(session.connectionNumber);
         return new Lease(

@@ -312,6 +312,9 @@ public final class ReferenceEngine implements BatchExecutor {
             sessions.listenKeys.returnToVersion4();
             state.openOrders.values().forEach(order -> order.keyId = 0);
         }
+        if (rulesVersion < RulesVersion.V6) {
+            state.sessions.forEach(session -> session.disconnectTimeMs = 0);
+        }
         state.rulesVersion = rulesVersion;
         clocks.applyRulesVersion();
 

@@ -21,6 +21,7 @@ final class Session {
     long loginId;
     long supersededTimeMs;
     long supersededOrderId;
+    long disconnectTimeMs;
     long lastSequence;
     long confirmedSequence;
     boolean isConnected;

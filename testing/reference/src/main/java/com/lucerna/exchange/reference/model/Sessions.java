@@ -20,16 +20,21 @@ import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Logins, disconnects, and the exactly-once execution of requests. */
 final class Sessions {
     static final int MAX_SESSIONS_PER_KEY = 256;
     private static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
     private static final int REDUCED_WINDOW_SIZE = 32;
+    private static final long SEQUENCES_PER_MS = 65_536;
+    private static final long MAX_CLOCK_MS = 1L << 45;
 
     /** Executes one command of a session's key. */
     interface CommandHandler {
@@ -68,11 +73,26 @@ final class Sessions {
             acceptLogin(shardId, session, subAccountId);
         } else if (login.connectionNumber() <= session.connectionNumber) {
             refuseLogin(shardId, login, LoginStatus.STALE_CONNECTION, session.connectionNumber);
-        } else if (isNew && keySessions.size() == (hasOwnerKey ? 32 : MAX_SESSIONS_PER_KEY)) {
-            refuseLogin(shardId, login, LoginStatus.WRONG_SLOT, 0);
+        } else if (state.hasRules(RulesVersion.V6)
+                && subAccountId != 0
+                && subAccountId != selectAccount(key, subAccountId).id) {
+            refuseLogin(shardId, login, LoginStatus.UNKNOWN_SUB_ACCOUNT, 0);
+        } else if (isNew && keySessions.size() >= (hasOwnerKey ? 32 : MAX_SESSIONS_PER_KEY)) {
+            boolean isPermanent =
+                    !state.hasRules(RulesVersion.V6) || keySessions.stream().allMatch(other -> other.isConnected);
+            replaceIdleSession(
+                    shardId,
+                    login,
+                    subAccountId,
+                    keySessions,
+                    isPermanent ? LoginStatus.WRONG_SLOT : LoginStatus.UNAVAILABLE);
         } else if (session.id > (state.hasRules(RulesVersion.V5) ? 16_777_215 : 4_194_303)
                 || (isNew && hasOwnerKey && session.id > 8_388_607)) {
-            refuseLogin(shardId, login, LoginStatus.UNAVAILABLE, 0);
+            List<Session> candidates = state.sessions.stream()
+                    .filter(other -> state.ownership.hasOwnerKey(other.key.account().id) == hasOwnerKey
+                            && other.lastSequence + Limits.SESSION_WINDOW_SIZE <= getSequenceClock())
+                    .toList();
+            replaceIdleSession(shardId, login, subAccountId, candidates, LoginStatus.UNAVAILABLE);
         } else {
             if (isNew) {
                 state.sessions.add(session);
@@ -80,6 +100,54 @@ final class Sessions {
             connectSession(shardId, session, login, subAccountId);
             acceptLogin(shardId, session, subAccountId);
         }
+    }
+
+    private void replaceIdleSession(
+            int shardId, LoginInputDecoder login, int subAccountId, List<Session> candidates, LoginStatus refusal) {
+        Session freed = candidates.stream()
+                .filter(candidate -> state.hasRules(RulesVersion.V6) && isIdle(candidate))
+                .min(Comparator.<Session>comparingLong(candidate -> Math.max(
+                                Math.min(candidate.disconnectTimeMs, MAX_CLOCK_MS),
+                                Math.ceilDiv(candidate.lastSequence + Limits.SESSION_WINDOW_SIZE, SEQUENCES_PER_MS)))
+                        .thenComparingInt(candidate -> candidate.id))
+                .orElse(null);
+        if (freed == null) {
+            refuseLogin(shardId, login, refusal, 0);
+            return;
+        }
+        var session = new Session(freed.id, Objects.requireNonNull(state.keys.get(login.keyId())), login.slot());
+        session.connectionId = freed.connectionId;
+        session.lastSequence = state.sessions.stream()
+                .filter(other -> other.key.id() == login.keyId())
+                .mapToLong(other -> other.lastSequence + Limits.SESSION_WINDOW_SIZE)
+                .reduce(getSequenceClock(), Math::max);
+        session.confirmedSequence = session.lastSequence;
+        listenKeys.preserveRegister(freed);
+        listOwnedOrders(freed).forEach(order -> order.sessionId = 0);
+        state.sessions.set(freed.id - 1, session);
+        connectSession(shardId, session, login, subAccountId);
+        acceptLogin(shardId, session, subAccountId);
+    }
+
+    private long getSequenceClock() {
+        return Math.clamp(state.steadyMs, 0, MAX_CLOCK_MS) * SEQUENCES_PER_MS;
+    }
+
+    private boolean isIdle(Session session) {
+        return !session.isConnected
+                && !state.timerDeadlinesMs.containsKey(new ExchangeState.TimerId(true, session.id, 0))
+                && (session.supersededTimeMs == 0 || state.steadyMs > session.supersededTimeMs + 5_000)
+                && listOwnedOrders(session).noneMatch(order -> order.isInvalidatedBySession);
+    }
+
+    private Stream<Order> listOwnedOrders(Session session) {
+        return state.openOrders.values().stream().filter(order -> order.sessionId == session.id);
+    }
+
+    private Account selectAccount(ExchangeState.Key key, int subAccountId) {
+        return subAccountId <= Limits.MAX_ACCOUNT_ID && state.ownership.getOwnerId(subAccountId) == key.account().id
+                ? state.getAccount(subAccountId)
+                : key.account();
     }
 
     private void connectSession(int shardId, Session session, LoginInputDecoder login, int subAccountId) {
@@ -111,10 +179,7 @@ final class Sessions {
     }
 
     private void acceptLogin(int shardId, Session session, int subAccountId) {
-        Account account = subAccountId <= Limits.MAX_ACCOUNT_ID
-                        && state.ownership.getOwnerId(subAccountId) == session.key.account().id
-                ? state.getAccount(subAccountId)
-                : session.key.account();
+        Account account = selectAccount(session.key, subAccountId);
         int ownerId = state.ownership.getOwnerId(account.id);
         int listenKeyGeneration = listenKeys.refreshAtLogin(session);
         LoginOutputEncoder output = events.beginMessage(new LoginOutputEncoder())
@@ -205,6 +270,7 @@ final class Sessions {
 
     private void disconnectSession(Session session, boolean isCleanLogout, long usedGraceMs) {
         session.isConnected = false;
+        session.disconnectTimeMs = state.hasRules(RulesVersion.V6) ? state.steadyMs : 0;
         if (session.cancelsOnDisconnect && !isCleanLogout) {
             state.timerDeadlinesMs.put(
                     new ExchangeState.TimerId(true, session.id, 0),

@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading.window;
 import com.lucerna.exchange.engine.SerialReason;
 import com.lucerna.exchange.engine.memory.CachePadding;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.trading.BatchSteps;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
@@ -84,7 +83,7 @@ final class SliceScanner extends CachePadding {
     }
 
     private @Nullable SerialReason scanFrame(long frameMessage, int batch, int shardId) {
-        int accountId = getAccountId(WireFields.SESSION_ID.get(frameMessage));
+        int accountId = steps.state.sessions.getAccountId(WireFields.SESSION_ID.get(frameMessage));
         int count = steps.input.countNestedMessages(frameMessage);
         if (count < 1 || count > Limits.MAX_COMMANDS_PER_FRAME) {
             return SerialReason.SESSION;
@@ -131,17 +130,5 @@ final class SliceScanner extends CachePadding {
         Arrays.fill(marketBySlot, slotCount, slotCount + levelCount, (char) (marketId | Window.IS_POST_ONLY));
         slotCount += levelCount;
         return true;
-    }
-
-    /** Returns 0 for an unknown session, whose frame the planner refuses. Workers that race here store the same value. */
-    private int getAccountId(int sessionId) {
-        int[] accountIds = window.accountIdBySessionId;
-        if (sessionId < 0 || sessionId >= accountIds.length) {
-            return 0;
-        }
-        if (accountIds[sessionId] == 0) {
-            accountIds[sessionId] = SessionRecord.ACCOUNT_ID.get(steps.state.sessions.getSessionOrZero(sessionId));
-        }
-        return accountIds[sessionId];
     }
 }

@@ -35,8 +35,6 @@ final class Window {
     final char[] marketBySlot = new char[MAX_ID_SLOT_COUNT];
 
     final int[] firstBatchBySlice = new int[WorkerPool.MAX_WORKER_COUNT + 1];
-    /** A cache, with 0 for no entry. A session never changes its account. It spares the scan the session records, which their owners write. */
-    int[] accountIdBySessionId = {};
 
     /** Differs from that of every recent window, and is never 0. */
     long number;

@@ -10,7 +10,6 @@ import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.BatchSteps;
 import com.lucerna.exchange.engine.trading.order.StepBudget;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the batches of a window, and joins the results of the {@link SliceScanner}s. It changes no replicated state. */
@@ -79,10 +78,6 @@ final class WindowScanner {
         window.endReason = null;
         window.lastOrderId = GlobalRecord.LAST_ORDER_ID.get(state.global);
         inputs.ensureUsed((long) batches.getInputBytes() + SLACK_BYTES);
-        if (state.sessions.getSessionCount() >= window.accountIdBySessionId.length) {
-            window.accountIdBySessionId =
-                    Arrays.copyOf(window.accountIdBySessionId, 2 * state.sessions.getSessionCount() + 1);
-        }
         long byteCount = (long) window.getInputOffset(window.batchCount) - window.getInputOffset(0);
         for (int slice = 1, batch = 0; slice < window.workerCount; slice++) {
             while (window.getInputOffset(batch) - window.getInputOffset(0) < byteCount * slice / window.workerCount) {
