@@ -121,6 +121,8 @@
     <field name="lastSequence" id="6" type="int64"/>
     <field name="timeMs" id="7" type="int64"/>
     <field name="requestTimeMs" id="20" type="OptionalInt64" sinceVersion="4" description="The request time, or 0 if there is none"/>
+    <field name="ownerId" id="21" type="OptionalInt32" sinceVersion="5" description="The account whose budgets the session uses: accountId or its owner"/>
+    <field name="requestsPerSecond" id="22" type="OptionalInt32" sinceVersion="5" description="That account's rate limit at the login"/>
   </sbe:message>
   <!-- These requests never take effect. -->
   <sbe:message name="Refused" id="152">

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of one session's connection, and the second connection that carries its {@code MARKET} streams. */
 final class SessionStreams {
+    /** The market data slots of programs count up from the first, so those of this class count down from the last. */
+    private static final int LAST_SLOT = 0xFFFF;
+
     final Subscriptions subscriptions;
     final StreamConsumers consumers;
     private final ExchangeSession session;
@@ -48,8 +51,7 @@ final class SessionStreams {
                 && !session.isClosed()
                 && !Limits.isMarketDataSession(options.apiKey().keyId(), options.slot())) {
             marketData = group.createSession(
-                    options.withSlot(Limits.FIRST_MARKET_DATA_SLOT + options.slot())
-                            .withCancelOnDisconnect(false),
+                    options.withSlot(LAST_SLOT - options.slot()).withCancelOnDisconnect(false),
                     new MarketDataListener(listener, consumers, this::handleMarketDataFailure));
             moveMarketData();
         }

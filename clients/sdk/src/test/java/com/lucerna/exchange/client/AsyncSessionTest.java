@@ -280,6 +280,21 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void marketDataLeavesTheFirstMarketDataSlotsToPrograms() {
+        answerLogin(LoginStatus.ACCEPTED, 0);
+        session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        advanceTime(1);
+        ScriptedLink link = network.links.getLast();
+        link.deliver(new HelloEncoder(), _ -> {});
+        advanceTime(1);
+
+        LoginDecoder login = Messages.wrapDecoder(
+                new LoginDecoder(), link.takeFrames(LoginDecoder.TEMPLATE_ID).getFirst(), 0);
+
+        assertThat(login.slot()).isEqualTo(65_535);
+    }
+
+    @Test
     void tradesOnWhenTheMarketDataLoginFails() {
         ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
         session.getSession().subscribe(FeedKind.MARKET, 3, 0);

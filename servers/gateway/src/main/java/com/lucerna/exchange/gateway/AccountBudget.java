@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  *
  * @param orders for commands that may add risk, and for the match steps of all commands
  * @param cancels for commands that reduce risk
- * @param riskControls for risk controls and revocations, so that the account's trading programs cannot starve them
+ * @param managingKeys for the keys with the {@code manage} scope
+ * @param riskKeys for the other keys with the {@code risk} scope, so that they cannot starve their own revocation
  * @param replyBlocks for the size of the replies to reads
  * @param resumes for what a client repeats after a reconnect and must not be refused: resends and subscribes
  * @param pacing the rate of commands that can match while the account's window is full
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
 record AccountBudget(
         TokenBucket orders,
         TokenBucket cancels,
-        TokenBucket riskControls,
+        ControlBudget managingKeys,
+        ControlBudget riskKeys,
         TokenBucket reads,
         TokenBucket replyBlocks,
         TokenBucket resumes,
@@ -35,7 +37,6 @@ record AccountBudget(
     /** At the default rate limit, enough for the fastest depth subscription in each of 120 markets. */
     private static final int DEPTH_LEVELS_PER_READ = 250;
 
-    private static final int RISK_CONTROLS_PER_SECOND = 100;
     private static final int MIN_WINDOW_SIZE = 8;
     private static final long WINDOW_NS = MILLISECONDS.toNanos(8);
     private static final int PACING_FACTOR = 2;
@@ -48,7 +49,8 @@ record AccountBudget(
         return new AccountBudget(
                 new TokenBucket(nowNs),
                 new TokenBucket(nowNs),
-                new TokenBucket(nowNs),
+                ControlBudget.createFull(nowNs),
+                ControlBudget.createFull(nowNs),
                 new TokenBucket(nowNs),
                 new TokenBucket(nowNs),
                 new TokenBucket(nowNs),
@@ -68,10 +70,12 @@ record AccountBudget(
         orders.setRate(orderRate);
         pacing.setRate(PACING_FACTOR * orderRate);
         cancels.setRate(cancelRate);
-        riskControls.setRate(RISK_CONTROLS_PER_SECOND);
         reads.setRate(readRate);
         replyBlocks.setRate(readRate);
-        resumes.setRate(Math.max(orderRate + cancelRate, Limits.SESSION_WINDOW_SIZE));
+        long resumeRate = Math.max(orderRate + cancelRate, Limits.SESSION_WINDOW_SIZE);
+        resumes.setRate(resumeRate);
+        managingKeys.setRates(resumeRate);
+        riskKeys.setRates(resumeRate);
         depthLevels.setLimit(readRate * DEPTH_LEVELS_PER_READ);
         streams.setLimit(readRate);
     }
@@ -87,6 +91,8 @@ record AccountBudget(
     /** Returns whether a new budget would allow no more than this one. */
     boolean isFull(long nowNs) {
         return unansweredCount.get() == 0
+                && managingKeys.isFull(nowNs)
+                && riskKeys.isFull(nowNs)
                 && Stream.of(orders, cancels, reads, replyBlocks, resumes, pacing)
                         .allMatch(bucket -> bucket.getRefillTimeNs(nowNs) <= 0);
     }

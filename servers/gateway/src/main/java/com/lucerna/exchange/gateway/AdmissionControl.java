@@ -22,6 +22,7 @@ import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class AdmissionControl {
     /** Verifying a signature takes about as long as this many orders. */
     private static final int SIGNATURE_TOKEN_COUNT = 50;
+
+    /** A stricter trading state of an owner visits the positions of all its sub-accounts. */
+    private static final int OWNER_STATE_TOKEN_COUNT = 10;
 
     /** The retry time of a refusal whose end the gateway cannot predict. */
     static final int DEFAULT_RETRY_AFTER_MS = 100;
@@ -127,7 +131,24 @@ final class AdmissionControl {
         return length > flagsOffset ? buffer.getByte(offset + flagsOffset) : 0;
     }
 
-    static int getTokenCount(int templateId, int commandLength) {
+    /** Returns whether the command takes the engine far longer than an order, whatever its outcome. */
+    static boolean isCostly(DirectBuffer buffer, int offset, int length) {
+        return Messages.getTemplateId(buffer, offset) == OwnerRequestDecoder.TEMPLATE_ID
+                || isOwnerStateChange(buffer, offset, length);
+    }
+
+    private static boolean isOwnerStateChange(DirectBuffer buffer, int offset, int length) {
+        int levelOffset = Messages.HEADER_BYTES + SetTradingStateDecoder.levelEncodingOffset();
+        return Messages.getTemplateId(buffer, offset) == SetTradingStateDecoder.TEMPLATE_ID
+                && length > levelOffset
+                && buffer.getByte(offset + levelOffset) == RiskLevel.OWNER.value();
+    }
+
+    static int getTokenCount(DirectBuffer buffer, int offset, int commandLength) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (isOwnerStateChange(buffer, offset, commandLength)) {
+            return OWNER_STATE_TOKEN_COUNT;
+        }
         if (templateId == OwnerRequestDecoder.TEMPLATE_ID) {
             return SIGNATURE_TOKEN_COUNT;
         }

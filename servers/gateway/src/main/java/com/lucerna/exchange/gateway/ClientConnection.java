@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestSecretDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SelectSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
@@ -164,9 +165,23 @@ final class ClientConnection implements FeedSink {
         return requireNonNull(budget);
     }
 
+    /** Returns null unless the key has the {@code manage} or the {@code risk} scope. */
+    @Nullable
+    ControlBudget findControlBudget() {
+        if (ScopesDecoder.manage(scopes)) {
+            return getBudget().managingKeys();
+        }
+        return ScopesDecoder.risk(scopes) ? getBudget().riskKeys() : null;
+    }
+
+    TokenBucket getResumeBudget() {
+        ControlBudget control = findControlBudget();
+        return control == null ? getBudget().resumes() : control.resumes();
+    }
+
     /** Charges for work that is not refused, and stops reading while the account is over its budget for that. */
     void chargeResumeBudget(int tokenCount, long nowNs) {
-        getBudget().resumes().acquireOnCredit(tokenCount, nowNs);
+        getResumeBudget().acquireOnCredit(tokenCount, nowNs);
         throttle.pauseIfThrottled(this, nowNs);
     }
 

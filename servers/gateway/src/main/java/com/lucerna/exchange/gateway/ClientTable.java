@@ -10,6 +10,7 @@ import com.lucerna.exchange.gateway.feed.FeedSink;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +32,9 @@ final class ClientTable {
     /** The lowest queue limit of a client while all queues together exceed theirs. */
     private static final long PRESSURE_QUEUE_LIMIT_BYTES = 64 << 10;
 
+    /** A login's owner is unknown when it displaces a connection, so without a reserve equal owners would displace each other. */
+    static final int RESERVED_SESSIONS_PER_OWNER = 32;
+
     /** Closes a connection with an explanation. */
     interface Closer {
         void close(ClientConnection client, CloseReason reason, String message);
@@ -44,6 +48,7 @@ final class ClientTable {
     private final Consumer<ClientConnection> revalidateSession;
     private final List<ClientConnection> clients = new ArrayList<>();
     private final Int2ObjectHashMap<ClientConnection> clientsBySessionId = new Int2ObjectHashMap<>();
+    private final SourceQuota<ClientConnection> sessionsByOwner = new SourceQuota<>(Integer.MAX_VALUE);
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
 
     /** The sweep runs downward, so a removal never moves an unvisited connection behind it. */
@@ -104,12 +109,23 @@ final class ClientTable {
         }
         if (client.isLoggedIn()) {
             clientsBySessionId.remove(client.sessionId);
+            sessionsByOwner.removeItem(client);
         }
     }
 
     void addSession(ClientConnection client) {
         clientsBySessionId.put(client.sessionId, client);
+        sessionsByOwner.addItem(client.budgetAccountId, client);
         confirmSession(client);
+    }
+
+    /** Closes the oldest session of the owner that has the most, and returns false if no owner has more than its reserve. */
+    boolean tryCloseExcessSession() {
+        ClientConnection client = sessionsByOwner.findExcessItem(RESERVED_SESSIONS_PER_OWNER);
+        if (client != null) {
+            close(client, CloseReason.SESSION_LOST, "the gateway is full, and this owner has the most connections");
+        }
+        return client != null;
     }
 
     /** Records that the present leader has accepted the session, and so will report its end. */

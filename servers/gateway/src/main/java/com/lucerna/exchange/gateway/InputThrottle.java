@@ -48,7 +48,7 @@ final class InputThrottle {
 
     private boolean isThrottled(ClientConnection client, long nowNs) {
         boolean canPace = client.burst == null || nowNs - client.burst.startNs < holdTimeoutNs - RESULT_ALLOWANCE_NS;
-        return client.getBudget().resumes().isOverdrawn(nowNs)
+        return client.getResumeBudget().isOverdrawn(nowNs)
                 || (canPace && client.getBudget().isPaced(nowNs));
     }
 

@@ -25,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryDecoder;
@@ -65,6 +66,9 @@ final class ReadService {
     /** Under 2 ms of the leader's engine. Slow results alone must not reach it, because a busy follower answers few reads. */
     private static final int MAX_LEADER_READ_COUNT = 128;
 
+    /** For control reads only, which would otherwise queue at a follower behind the pages of others. */
+    private static final int RESERVED_LEADER_READ_COUNT = 32;
+
     private static final int MAX_FOLLOWER_QUERY_COUNT = 256;
     private static final long AWAITING_LEADER = -1;
 
@@ -88,6 +92,7 @@ final class ReadService {
         boolean isForFollower;
         boolean isAccountChecked;
         boolean isStarted;
+        boolean isControlRead;
         boolean isRetryScheduled;
 
         PendingRead(
@@ -155,9 +160,12 @@ final class ReadService {
                 || (readsByQueryId.size() >= MAX_READS_PER_SHARD
                         && client.pendingReadCount >= RESERVED_READS_PER_CONNECTION)) {
             sendRefusal(client, read.readId(), RefusalReason.OVERLOADED);
-        } else if (client.getBudget().reads().tryAcquire(tokenCount, parts.getTimeNs()) > 0) {
-            sendRefusal(client, read.readId(), RefusalReason.RATE_LIMITED);
         } else {
+            boolean isControlRead = tryChargeControlRead(client, Messages.getTemplateId(buffer, offset));
+            if (!isControlRead && client.getBudget().reads().tryAcquire(tokenCount, parts.getTimeNs()) > 0) {
+                sendRefusal(client, read.readId(), RefusalReason.RATE_LIMITED);
+                return;
+            }
             byte[] query = new byte[length];
             buffer.getBytes(offset, query);
             var pending = new PendingRead(
@@ -169,13 +177,22 @@ final class ReadService {
                     parts.cluster().getReleasedPosition());
             readsByQueryId.put(pending.queryId, pending);
             client.pendingReadCount++;
-            if (history == null) {
+            pending.isControlRead = isControlRead;
+            if (history == null && !isControlRead) {
                 scheduler.addRead(client.getBudget(), pending, parts.getTimeNs());
             } else {
-                // A slow archive must not hold the scheduler's slots, which are for the operators' work.
+                // A slow archive must not hold the scheduler's slots, and a control read must not wait for one.
                 startRead(pending);
             }
         }
+    }
+
+    /** Returns whether the read may precede a risk control or a revocation, and its own budget has paid for it. */
+    private boolean tryChargeControlRead(ClientConnection client, int templateId) {
+        ControlBudget control = client.findControlBudget();
+        return control != null
+                && (templateId == OwnerQueryDecoder.TEMPLATE_ID || templateId == PublicKeyQueryDecoder.TEMPLATE_ID)
+                && control.reads().tryAcquire(1, parts.getTimeNs()) == 0;
     }
 
     private static boolean isLarge(DirectBuffer query) {
@@ -195,7 +212,8 @@ final class ReadService {
     private boolean startRead(PendingRead pending) {
         pending.isStarted = readsByQueryId.containsKey(pending.queryId);
         if (pending.isStarted) {
-            pending.isForFollower |= leaderReadCount == MAX_LEADER_READ_COUNT;
+            pending.isForFollower |=
+                    leaderReadCount >= MAX_LEADER_READ_COUNT + (pending.isControlRead ? RESERVED_LEADER_READ_COUNT : 0);
             leaderReadCount += pending.isForFollower ? 0 : 1;
             sendQuery(pending);
         }
@@ -364,7 +382,7 @@ final class ReadService {
         pending.client.pendingReadCount--;
         leaderReadCount -= pending.isStarted && !pending.isForFollower ? 1 : 0;
         followerWindow.removeQuery(pending);
-        if (pending.isStarted && pending.historyQuery == null) {
+        if (pending.isStarted && pending.historyQuery == null && !pending.isControlRead) {
             scheduler.finishRead(pending.client.getBudget(), replyBytes, parts.getTimeNs());
         }
     }

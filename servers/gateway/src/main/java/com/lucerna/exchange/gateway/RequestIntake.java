@@ -5,10 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.RequestExpiry;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
-import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
@@ -27,8 +25,8 @@ final class RequestIntake {
     /** Leaves room for any sum of a sequence number and a window. */
     private static final long MAX_SEQUENCE = 1L << 62;
 
-    /** A full token bucket admits a whole frame, and each of its signatures holds up the matching of all later requests. */
-    private static final int MAX_SIGNED_REQUESTS_PER_FRAME = 8;
+    /** A full token bucket admits a whole frame, and each of its costly commands holds up the matching of all later requests. */
+    private static final int MAX_COSTLY_COMMANDS_PER_FRAME = 8;
 
     /** The decision on all commands of one class in the present frame. */
     private static final class Verdict {
@@ -48,7 +46,7 @@ final class RequestIntake {
     private final Verdict riskReducing = new Verdict();
     private final Verdict privileged = new Verdict();
     private final Verdict resend = new Verdict();
-    private final Verdict excessSigned = new Verdict();
+    private final Verdict excessCostly = new Verdict();
     private final Verdict[] verdicts = new Verdict[Limits.MAX_COMMANDS_PER_FRAME];
 
     /** The offset of each command in the frame, followed by the end of the last. */
@@ -61,8 +59,8 @@ final class RequestIntake {
         this.balancer = balancer;
         this.parts = parts;
         queue = parts.queue();
-        excessSigned.reason = RefusalReason.RATE_LIMITED;
-        excessSigned.retryAfterMs = AdmissionControl.DEFAULT_RETRY_AFTER_MS;
+        excessCostly.reason = RefusalReason.RATE_LIMITED;
+        excessCostly.retryAfterMs = AdmissionControl.DEFAULT_RETRY_AFTER_MS;
     }
 
     void onRequests(ClientConnection client, RequestsDecoder requests) {
@@ -87,13 +85,14 @@ final class RequestIntake {
                 AdmissionControl.CommandClass.RISK_REDUCING,
                 client.getBudget().cancels(),
                 nowNs);
+        ControlBudget control = client.findControlBudget();
         decide(
                 client,
                 privileged,
                 AdmissionControl.CommandClass.PRIVILEGED,
-                ScopesDecoder.admin(client.scopes) || ScopesDecoder.oracle(client.scopes)
+                control == null || ScopesDecoder.admin(client.scopes) || ScopesDecoder.oracle(client.scopes)
                         ? null
-                        : client.getBudget().riskControls(),
+                        : control.commands(),
                 nowNs);
         if (resend.tokenCount > 0) {
             if (!queue.hasRoom()) {
@@ -180,9 +179,9 @@ final class RequestIntake {
         riskReducing.tokenCount = 0;
         privileged.tokenCount = 0;
         resend.tokenCount = 0;
-        excessSigned.tokenCount = 0;
+        excessCostly.tokenCount = 0;
         matchingCount = 0;
-        int signedCount = 0;
+        int costlyCount = 0;
         itemOffsets[0] = listOffset;
         for (int index = 0; index < commandCount; index++) {
             int offset = itemOffsets[index] + MessageList.LENGTH_BYTES;
@@ -194,13 +193,12 @@ final class RequestIntake {
                         case RISK_REDUCING -> riskReducing;
                         case PRIVILEGED -> privileged;
                     };
-            int templateId = Messages.getTemplateId(buffer, offset);
-            if (templateId == OwnerRequestDecoder.TEMPLATE_ID
+            if (AdmissionControl.isCostly(buffer, offset, length)
                     && !verdict.equals(resend)
-                    && ++signedCount > MAX_SIGNED_REQUESTS_PER_FRAME) {
-                verdict = excessSigned;
+                    && ++costlyCount > MAX_COSTLY_COMMANDS_PER_FRAME) {
+                verdict = excessCostly;
             }
-            verdict.tokenCount += AdmissionControl.getTokenCount(templateId, length);
+            verdict.tokenCount += AdmissionControl.getTokenCount(buffer, offset, length);
             verdicts[index] = verdict;
             matchingCount += !verdict.equals(resend) && AdmissionControl.canMatch(buffer, offset, length) ? 1 : 0;
             itemOffsets[index + 1] = offset + length;

@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway;
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.protocol.ApiKey;
@@ -141,8 +142,9 @@ final class SessionService {
         if (parts.admission().isMajorityLost()
                 || parts.clients().isDraining()
                 || !queue.hasRoom()
-                || parts.clients().getSessionCount() + loginsById.size()
-                        >= gateway.getSettings().maxConnections()) {
+                || (parts.clients().getSessionCount() + loginsById.size()
+                                >= gateway.getSettings().maxConnections()
+                        && !parts.clients().tryCloseExcessSession())) {
             rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
             return;
         }
@@ -387,6 +389,9 @@ final class SessionService {
                 .begin(replyEncoder)
                 .status(LoginStatus.ACCEPTED)
                 .accountId(client.accountId)
+                .ownerId(client.budgetAccountId)
+                .requestsPerSecond(
+                        Math.clamp(client.getBudget().orders().getTokenCount(SECONDS.toNanos(1)), 0, Integer.MAX_VALUE))
                 .windowSize(Limits.SESSION_WINDOW_SIZE)
                 .connectionNumber(connectionNumber)
                 .lastSequence(client.loginSequence)

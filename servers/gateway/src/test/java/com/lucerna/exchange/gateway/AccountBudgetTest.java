@@ -182,4 +182,30 @@ class AccountBudgetTest {
         fixture.leader.answerQueries();
         assertThat(light.takeReceived()).singleElement().asString().startsWith("read at");
     }
+
+    @Test
+    void aLoginAtAFullShardReplacesAConnectionOfTheOwnerThatHasTheMost() {
+        fixture.accountId = 3;
+        TestClient oldest = fixture.logIn(3, 0);
+        for (int sessionId = 4; sessionId <= GatewaySettings.SMALL.maxConnections(); sessionId++) {
+            fixture.logIn(sessionId, 0);
+        }
+
+        logIn(1_000);
+
+        assertThat(oldest.takeReceived()).containsExactly("closing SESSION_LOST");
+        assertThat(heavy.takeReceived()).isEmpty();
+    }
+
+    @Test
+    void aShardThatIsFullOfSmallOwnersRefusesALogin() {
+        for (int accountId = 3; accountId <= GatewaySettings.SMALL.maxConnections(); accountId++) {
+            logIn(accountId);
+        }
+        var client = new TestClient(fixture);
+
+        client.send(client.encodeLogin(ShardFixture.KEY));
+
+        assertThat(client.takeReceived()).containsExactly("login UNAVAILABLE");
+    }
 }

@@ -521,8 +521,11 @@ class SessionTest {
     private void answerLogin(LoginStatus status, long connectionNumber) {
         fixture.leader.sendOutput(encode(
                 new LoginOutputEncoder(),
-                login ->
-                        login.loginId(fixture.leader.lastLoginId).status(status).sessionId(1).connectionId(1).connectionNumber(connectionNumber)));
+                login -> login.loginId(fixture.leader.lastLoginId)
+                        .status(status)
+                        .sessionId(1)
+                        .connectionId(1)
+                        .connectionNumber(connectionNumber)));
         fixture.runUntilIdle();
     }
 }

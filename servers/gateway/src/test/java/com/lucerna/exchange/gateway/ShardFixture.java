@@ -47,6 +47,8 @@ final class ShardFixture {
     int ownerId;
     int requestsPerSecond = 1_000_000;
     boolean hasReadScope = true;
+    boolean hasRiskScope;
+    boolean hasManageScope;
     private long nowMs = -1_234_567;
     private int connectionCount;
 
@@ -163,6 +165,8 @@ final class ShardFixture {
                         .lastSequence(lastSequence)
                         .scopes()
                         .read(hasReadScope)
+                        .risk(hasRiskScope)
+                        .manage(hasManageScope)
                         .trade(true)));
         runUntilIdle();
     }

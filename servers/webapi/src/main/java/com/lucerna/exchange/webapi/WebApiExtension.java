@@ -19,6 +19,7 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.netty.EventLoops;
 import com.lucerna.exchange.webapi.account.AccountSessions;
+import com.lucerna.exchange.webapi.account.FeedGroups;
 import com.lucerna.exchange.webapi.account.UserStream;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
@@ -85,6 +86,7 @@ public final class WebApiExtension implements GatewayExtension {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
             var catalog = new MarketCatalog(observer);
             var rules = new RulesTracker(observer);
+            var feedGroups = new FeedGroups();
             return new AccountSessions(
                     catalog,
                     key -> new WebAccount(
@@ -92,6 +94,7 @@ public final class WebApiExtension implements GatewayExtension {
                             network,
                             optionsFactory.apply(key),
                             new UserStream(catalog, settings.quoteAsset(), clock),
+                            feedGroups,
                             rules,
                             clock),
                     // A step of the wall clock must not make sessions idle.

@@ -156,16 +156,22 @@ public final class ApiKeyCommand implements Subcommand {
     }
 
     @Command(name = "revoke", description = "Revoke a key of the owner's accounts, and end its sessions.")
-    static final class Revoke extends OwnerCommand {
+    static final class Revoke extends TraderCommand {
         @Parameters(paramLabel = "KEY")
         private int revokedKeyId;
 
         @Override
-        int runOwnerCommand(ExchangeClient client, OwnerState owner) {
+        int runCommand(ExchangeClient client) {
             return reportResult(
                     client.execute(selectCommand(
                             OwnerRequest.revokeKey(revokedKeyId), new Commands().deleteKey(revokedKeyId))),
                     "revoked key " + revokedKeyId);
+        }
+
+        @Override
+        String explainRejection(CommandResult result) {
+            return OwnerCommand.explainOwnerRejection(result, getKeyId())
+                    .orElseGet(() -> super.explainRejection(result));
         }
     }
 

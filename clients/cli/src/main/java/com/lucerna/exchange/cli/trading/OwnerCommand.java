@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.config.UserInputException;
+import java.util.Optional;
 
 /** A command about the sub-accounts, keys, risk controls or fee tier of the key's owner. */
 abstract class OwnerCommand extends TraderCommand {
@@ -38,10 +39,15 @@ abstract class OwnerCommand extends TraderCommand {
 
     @Override
     String explainRejection(CommandResult result) {
+        return explainOwnerRejection(result, getKeyId()).orElseGet(() -> super.explainRejection(result));
+    }
+
+    static Optional<String> explainOwnerRejection(CommandResult result, int keyId) {
         return switch (result.code()) {
-            case NOT_PERMITTED -> "; key " + getKeyId() + " lacks a scope for this command, or is not an owner's";
-            case UNKNOWN_ACCOUNT, UNKNOWN_KEY -> "; the owner has none with this id";
-            default -> super.explainRejection(result);
+            case NOT_PERMITTED ->
+                Optional.of("; key " + keyId + " lacks a scope for this command, or is not an owner's");
+            case UNKNOWN_ACCOUNT, UNKNOWN_KEY -> Optional.of("; the owner has none with this id");
+            default -> Optional.empty();
         };
     }
 }

@@ -46,13 +46,16 @@ public final class RiskCommand implements Subcommand {
             return account == null ? RiskLevel.OWNER : RiskLevel.ACCOUNT;
         }
 
-        /** Only an account takes a read, whose rate limit the owner's own programs share. */
+        /** Only the name of a sub-account takes a read. A name starts with a letter. */
         int resolveId(ExchangeClient client) {
             if (keyId != null) {
                 return keyId;
             }
-            return account == null || account.equals("owner")
-                    ? client.call(AsyncSession::getFirstLogin)
+            if (account == null || account.equals("owner")) {
+                return client.call(AsyncSession::getFirstLogin);
+            }
+            return account.matches("[0-9]{1,9}")
+                    ? Integer.parseInt(account)
                     : OwnerCommand.resolveAccount(OwnerCommand.readOwner(client), account);
         }
     }

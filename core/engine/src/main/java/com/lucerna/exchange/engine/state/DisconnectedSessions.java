@@ -1,12 +1,11 @@
 package com.lucerna.exchange.engine.state;
 
-import java.util.function.LongPredicate;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.Limits;
-import java.util.stream.LongStream;
+import java.util.function.LongPredicate;
 
 /**
  * The disconnected sessions, in the order in which they are freed. A session that replaces a freed one starts at the

@@ -11,7 +11,6 @@ import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.protocol.ListenKeyRegister;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
-import java.util.Comparator;
 
 /**
  * Creates sessions. At a limit it frees the one that has been idle for longest, and reuses its record.

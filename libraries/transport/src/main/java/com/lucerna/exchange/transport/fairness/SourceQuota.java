@@ -84,6 +84,13 @@ public final class SourceQuota<T> {
                 : null;
     }
 
+    /** Returns the oldest item of the source that holds the most, or null if that holds at most {@code reservedCount}. */
+    public synchronized @Nullable T findExcessItem(int reservedCount) {
+        return holdersBySize.isEmpty() || holdersBySize.last().items.size() <= reservedCount
+                ? null
+                : holdersBySize.last().items.getFirst();
+    }
+
     private void removeAnonymous(T item) {
         Integer index = indexesByAnonymousItem.remove(item);
         if (index != null) {

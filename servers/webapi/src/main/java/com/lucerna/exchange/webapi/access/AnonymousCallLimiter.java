@@ -15,11 +15,18 @@ public final class AnonymousCallLimiter {
 
     private final Map<Object, Integer> weightsBySource = new HashMap<>();
     private final int maxWeight;
+    private final int guaranteedWeight;
     private final EpochClock clock;
     private long second;
     private int totalWeight;
 
     public AnonymousCallLimiter(int maxWeight, EpochClock clock) {
+        this(maxWeight, /* guaranteedWeight= */ 0, clock);
+    }
+
+    /** @param guaranteedWeight what each source may use in a second even beyond the limit */
+    public AnonymousCallLimiter(int maxWeight, int guaranteedWeight, EpochClock clock) {
+        this.guaranteedWeight = guaranteedWeight;
         this.maxWeight = maxWeight;
         this.clock = clock;
     }
@@ -31,8 +38,9 @@ public final class AnonymousCallLimiter {
             totalWeight = 0;
             weightsBySource.clear();
         }
-        boolean isLightUser = weightsBySource.getOrDefault(source, 0) < maxWeight / 2 / RESERVE_SHARE_COUNT;
-        if (totalWeight >= (isLightUser ? maxWeight : maxWeight / 2)) {
+        int usedWeight = weightsBySource.getOrDefault(source, 0);
+        boolean isLightUser = usedWeight < maxWeight / 2 / RESERVE_SHARE_COUNT;
+        if (usedWeight >= guaranteedWeight && totalWeight >= (isLightUser ? maxWeight : maxWeight / 2)) {
             return false;
         }
         totalWeight += weight;

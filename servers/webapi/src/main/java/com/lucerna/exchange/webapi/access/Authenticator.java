@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.EpochClock;
@@ -29,7 +30,7 @@ final class Authenticator {
     private static final Pattern PUBLIC_KEY_SUFFIX = Pattern.compile("-([0-9a-f]{64})$");
 
     private final AcceptedSecrets masterSecrets;
-    private final AnonymousCallLimiter signatureChecks;
+    private final IntPredicate signatureChecks;
     private final EpochClock clock;
     private @Nullable Credentials lastCredentials;
 
@@ -37,7 +38,8 @@ final class Authenticator {
     private record Credentials(
             String webKey, ApiKey key, BiPredicate<byte[], byte[]> verifier, List<byte[]> checkedSecrets) {}
 
-    Authenticator(AcceptedSecrets masterSecrets, AnonymousCallLimiter signatureChecks, EpochClock clock) {
+    /** @param signatureChecks takes a key id, and returns whether an Ed25519 signature of that key may be checked now */
+    Authenticator(AcceptedSecrets masterSecrets, IntPredicate signatureChecks, EpochClock clock) {
         this.signatureChecks = signatureChecks;
         this.masterSecrets = masterSecrets;
         this.clock = clock;
@@ -75,7 +77,7 @@ final class Authenticator {
     /** The check precedes the account's rate limit, so it has a limit of its own. */
     private BiPredicate<byte[], byte[]> createVerifier(int keyId, VerifyingKey publicKey) {
         return (text, signature) -> {
-            if (!signatureChecks.tryAcquire(keyId, 1)) {
+            if (!signatureChecks.test(keyId)) {
                 throw new ApiException(
                         ApiException.TOO_MANY_REQUESTS,
                         "Too many Ed25519 signatures at this gateway; a key with a secret has no such limit.");

@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.access;
 import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -19,14 +20,17 @@ import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
 
 /**
- * The peer of one connection, and the limits that apply to it. They count it under its address until it shows an API
- * key, and under that key from then on. Used only on the connection's thread.
+ * The peer of one connection, and the limits that apply to it. They count it under its address until one of its API
+ * keys has logged in, and under that key's owner from then on. Used only on the connection's thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
 public final class Caller {
     private static final int MAX_ANONYMOUS_QUEUED_BYTES = 1 << 20;
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final long READ_PAUSE_MS = 500;
+    /** For a connection's first call, whose owner is not known yet. The limit on new connections bounds them. */
+    private static final int FREE_SIGNATURE_CHECK_COUNT = 2;
+
     private static final long SECRET_CHECK_PERIOD_MS = 500;
 
     private final Policy policy;
@@ -35,8 +39,11 @@ public final class Caller {
     private final InputGate input;
     private final Map<Integer, CallSequencer> sequencersByKeyId = new HashMap<>();
     private final CallSequencer listenKeySequencer = new CallSequencer();
-    private Object source;
+    private volatile Object source;
     private boolean hasKey;
+    private int freeSignatureCheckCount = FREE_SIGNATURE_CHECK_COUNT;
+
+    private record OwnerSource(int ownerId) {}
 
     /** What all connections of a gateway share. */
     public record Policy(
@@ -51,7 +58,7 @@ public final class Caller {
     public Caller(Policy policy, Channel channel, Object source) {
         this.policy = policy;
         this.channel = channel;
-        authenticator = new Authenticator(policy.masterSecrets(), policy.signatureChecks(), policy.clock());
+        authenticator = new Authenticator(policy.masterSecrets(), this::tryChargeSignatureCheck, policy.clock());
         input = new InputGate(channel);
         this.source = source;
         limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);
@@ -118,11 +125,27 @@ public final class Caller {
     public ApiKey attachKey(ApiKey key) {
         if (!hasKey) {
             hasKey = true;
-            source = key.keyId();
-            policy.connections().moveItem(source, channel);
             limitOutput(MAX_QUEUED_BYTES);
         }
         return key;
+    }
+
+    /** Counts the connection under the first {@code ownerId} other than 0. Call it on the thread of the accounts' sessions. */
+    public void attachOwner(int ownerId, InputBudget inputBudget) {
+        if (ownerId != 0 && !(source instanceof OwnerSource)) {
+            source = new OwnerSource(ownerId);
+            input.setBudget(inputBudget);
+            policy.connections().moveItem(source, channel);
+        }
+    }
+
+    /** An owner key has a share apart from the keys that it may have to revoke. */
+    private boolean tryChargeSignatureCheck(int keyId) {
+        if (freeSignatureCheckCount > 0) {
+            freeSignatureCheckCount--;
+            return true;
+        }
+        return policy.signatureChecks().tryAcquire(List.of(source, Limits.isOwnerKeyId(keyId)), 1);
     }
 
     private void limitOutput(int maxQueuedBytes) {

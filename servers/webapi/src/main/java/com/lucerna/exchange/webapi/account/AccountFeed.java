@@ -7,50 +7,124 @@ import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.FeedMonitor;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** A session's subscription to its account's events. It closes the user data streams whenever they could miss one. */
+/**
+ * A session's subscription to its account's events, which it holds while it has a user data stream or no other key of the account
+ * is subscribed. It closes the user data streams whenever they could miss an event.
+ */
 final class AccountFeed implements SessionListener {
     final AsyncSession session;
     private final UserStream stream;
     private final IntConsumer listenKeyListener;
+    private final FeedGroups groups;
+    private FeedGroups.@Nullable Group feedGroup;
     private FeedMonitor monitor = new FeedMonitor();
+    private boolean isSubscribed;
     private boolean isRejected;
+    private int startingStreamCount;
     private byte scopes;
 
-    AccountFeed(SessionGroup group, SessionOptions options, UserStream stream, IntConsumer listenKeyListener) {
+    AccountFeed(
+            SessionGroup group,
+            SessionOptions options,
+            UserStream stream,
+            FeedGroups groups,
+            IntConsumer listenKeyListener) {
         this.listenKeyListener = listenKeyListener;
         this.stream = stream;
+        this.groups = groups;
         session = new AsyncSession(group, options, this);
-        subscribeToEvents();
         session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
         checkMargins();
     }
 
     /** Completes once the subscription runs. A rejected one is tried again, because the account's budget may have been spent. */
     CompletableFuture<Void> waitForStart() {
-        if (isRejected) {
+        if (!isSubscribed) {
             subscribeToEvents();
         }
         return monitor.waitForStart();
+    }
+
+    /** Keeps the subscription until {@code streamStart} has added its subscriber or failed. */
+    <T> CompletableFuture<T> holdSubscription(Supplier<CompletableFuture<T>> streamStart) {
+        startingStreamCount++;
+        return CompletableFuture.allOf()
+                .thenCompose(_ -> streamStart.get())
+                .whenComplete((_, _) -> startingStreamCount--);
+    }
+
+    /** Subscribes if no key of the account records its closed orders. */
+    void subscribeIfUnrecorded() {
+        if (feedGroup != null && feedGroup.subscribedFeeds.isEmpty() && ScopesDecoder.read(scopes) && !isRejected) {
+            subscribeToEvents();
+        }
+    }
+
+    /** Returns whether the account's closed orders are recorded, and this key may read them. */
+    boolean canReadClosedOrders() {
+        return feedGroup != null && !feedGroup.subscribedFeeds.isEmpty() && ScopesDecoder.read(scopes);
     }
 
     byte getScopes() {
         return scopes;
     }
 
-    boolean isRejected() {
-        return isRejected;
+    /** Returns null before the login and after the session's end. */
+    FeedGroups.@Nullable Group findGroup() {
+        return feedGroup;
+    }
+
+    int getStreamCount() {
+        return stream.getSubscribers().getCount();
+    }
+
+    /** Must follow the session's end. */
+    void leaveGroup(String reason) {
+        stream.interruptStreams(reason);
+        setSubscribed(false);
+        if (feedGroup != null) {
+            groups.leaveGroup(feedGroup);
+            feedGroup = null;
+        }
     }
 
     private void subscribeToEvents() {
         isRejected = false;
+        setSubscribed(true);
         monitor = new FeedMonitor();
         session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+    }
+
+    private void unsubscribeIfRedundant() {
+        if (isSubscribed
+                && getStreamCount() + startingStreamCount == 0
+                && monitor.hasStarted()
+                && feedGroup != null
+                && feedGroup.subscribedFeeds.size() > 1
+                && feedGroup.subscribedFeeds.stream()
+                        .anyMatch(other -> !other.equals(this) && other.monitor.hasStarted())) {
+            setSubscribed(false);
+            session.getSession().unsubscribe(FeedKind.ACCOUNT, 0);
+            stream.interruptStreams("the subscription to the account's events has ended");
+        }
+    }
+
+    private void setSubscribed(boolean value) {
+        if (feedGroup != null && value && !isSubscribed) {
+            feedGroup.subscribedFeeds.add(this);
+        } else if (feedGroup != null && !value) {
+            feedGroup.subscribedFeeds.remove(this);
+        }
+        isSubscribed = value;
     }
 
     private void checkMargins() {
@@ -60,6 +134,7 @@ final class AccountFeed implements SessionListener {
 
     private void checkStall() {
         session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
+        unsubscribeIfRedundant();
         if (!stream.getSubscribers().isEmpty() && monitor.checkStall()) {
             stream.interruptStreams("the account's events have stalled at this gateway");
             subscribeToEvents();
@@ -69,11 +144,19 @@ final class AccountFeed implements SessionListener {
     @Override
     public void onLogin(LoginReplyDecoder reply) {
         scopes = (byte) reply.scopes().getRaw();
+        if (feedGroup == null) {
+            FeedGroups.Group group = groups.joinGroup(reply.accountId(), reply.ownerId());
+            feedGroup = group;
+            group.budgets.setRateLimit(reply.requestsPerSecond());
+            stream.closedOrders = group.closedOrders;
+            stream.getSubscribers().shareBudget(group.budgets.copies(), () -> group.countFreeCopies(this));
+        }
     }
 
     @Override
     public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
         isRejected = !isAccepted;
+        setSubscribed(isSubscribed && isAccepted);
         if (isAccepted) {
             monitor.recordProgress();
         } else if (!monitor.failStart(ApiException.fromResultCode(ResultCode.NOT_PERMITTED))) {
@@ -85,6 +168,7 @@ final class AccountFeed implements SessionListener {
     public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
         monitor.recordProgress();
         stream.handleEvent(templateId, buffer, offset, length);
+        unsubscribeIfRedundant();
     }
 
     @Override
@@ -104,6 +188,6 @@ final class AccountFeed implements SessionListener {
 
     @Override
     public void onFailure(String reason) {
-        stream.interruptStreams("the session has ended");
+        leaveGroup("the session has ended");
     }
 }

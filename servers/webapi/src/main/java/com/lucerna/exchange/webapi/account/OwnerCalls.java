@@ -4,7 +4,6 @@ import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OwnerRequest;
-import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
@@ -36,7 +35,7 @@ final class OwnerCalls {
         }
         long nonce = parameters.getLong("nonce");
         var signature = new Ed25519Signature(parameters.getSignature("ownerSignature"));
-        return PublicKeyState.readKey(account.session, account.keyId)
+        return account.getPublicKey()
                 .thenCompose(key -> executeCommand(
                         account,
                         ticket,

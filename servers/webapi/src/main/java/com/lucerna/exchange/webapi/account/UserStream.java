@@ -20,7 +20,6 @@ import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.market.MarginBrackets;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +34,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Turns an account's events into the user data stream, and remembers its recently closed orders. */
+/** Turns an account's events into the user data stream, and records its closed orders. */
 public final class UserStream {
-    private static final int MAX_CLOSED_ORDERS = 1_000;
 
     /** The event's name for each field of an order and of an algo order. */
     private static final Map<String, String> ORDER_FIELDS = Map.ofEntries(
@@ -80,9 +78,6 @@ public final class UserStream {
 
     private final UserSubscribers subscribers;
     private final Long2ObjectHashMap<List<Fill>> fillsByOrder = new Long2ObjectHashMap<>();
-    private final ArrayDeque<OrderState> closedOrders = new ArrayDeque<>();
-    private final Long2ObjectHashMap<CompletableFuture<OrderState>> closeWaiters = new Long2ObjectHashMap<>();
-
     private final MarketCatalog catalog;
     private final String quoteAsset;
     private final EpochClock clock;
@@ -90,6 +85,9 @@ public final class UserStream {
     private CompletableFuture<?> lastEvent = CompletableFuture.completedFuture(true);
 
     private long highestOrderId;
+
+    /** From the login on, the one that the account's keys share. */
+    ClosedOrders closedOrders = new ClosedOrders();
 
     public UserStream(MarketCatalog catalog, String quoteAsset, EpochClock clock) {
         this.catalog = catalog;
@@ -104,21 +102,7 @@ public final class UserStream {
     }
 
     public Optional<OrderState> findClosedOrder(long orderId, String clientOrderId) {
-        return closedOrders.stream()
-                .filter(order ->
-                        orderId == 0 ? order.clientOrderId().equals(clientOrderId) : order.orderId() == orderId)
-                .findFirst();
-    }
-
-    CompletableFuture<OrderState> waitForClose(long orderId) {
-        return findClosedOrder(orderId, "")
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> closeWaiters.computeIfAbsent(orderId, _ -> new CompletableFuture<>()));
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The future is abandoned.
-    void stopWaiting(long orderId) {
-        closeWaiters.remove(orderId);
+        return closedOrders.findOrder(orderId, clientOrderId);
     }
 
     /** Closes the streams, because they would miss events. */
@@ -277,14 +261,7 @@ public final class UserStream {
             publish("ALGO_UPDATE", order.updateTimeMs(), "o", renameFields(OrderFormat.formatAlgoOrder(order, market)));
         }
         if (isClosed) {
-            CompletableFuture<OrderState> waiter = closeWaiters.get(order.orderId());
-            if (waiter != null) {
-                waiter.complete(order);
-            }
-            closedOrders.addFirst(order);
-            if (closedOrders.size() > MAX_CLOSED_ORDERS) {
-                closedOrders.removeLast();
-            }
+            closedOrders.addOrder(order);
         }
     }
 

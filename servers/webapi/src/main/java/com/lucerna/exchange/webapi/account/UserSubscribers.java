@@ -5,25 +5,20 @@ import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.agrona.concurrent.EpochClock;
 
 /**
  * The sockets that receive one API key's user data stream. Their writes share a thread with everyone's calls, so their
- * number is bounded, and the key is charged for each copy of an event beyond the second.
+ * number is bounded, and the owner is charged for each copy of an event beyond the free ones of its account.
  */
 public final class UserSubscribers {
     static final int MAX_SUBSCRIBER_COUNT = 16;
 
-    /** A trading program and its standby, whose events the account's rate limit already bounds. */
-    static final int FREE_SUBSCRIBER_COUNT = 2;
-
-    static final int COPIES_PER_MS = 2;
-    static final int MAX_COPY_BUDGET = 20_000;
-
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final EpochClock clock;
-    private long copyBudget = MAX_COPY_BUDGET;
-    private long refillTimeMs;
+    private CopyBudget copyBudget = new CopyBudget();
+    private IntSupplier freeCopyCounter = () -> FeedGroups.FREE_COPY_COUNT;
 
     UserSubscribers(EpochClock clock) {
         this.clock = clock;
@@ -45,20 +40,27 @@ public final class UserSubscribers {
         subscribers.remove(subscriber);
     }
 
+    void shareBudget(CopyBudget ownerBudget, IntSupplier accountFreeCopyCounter) {
+        copyBudget = ownerBudget;
+        freeCopyCounter = accountFreeCopyCounter;
+    }
+
+    int getCount() {
+        return subscribers.size();
+    }
+
     boolean isEmpty() {
         return subscribers.isEmpty();
     }
 
     /** Sends an event to all, after closing the newest subscribers whose copies the budget does not cover. */
     void publishEvent(byte[] json) {
-        if (subscribers.size() > FREE_SUBSCRIBER_COUNT) {
-            long nowMs = clock.time();
-            copyBudget = Math.min(MAX_COPY_BUDGET, copyBudget + Math.max(0, nowMs - refillTimeMs) * COPIES_PER_MS);
-            refillTimeMs = nowMs;
-            while (subscribers.size() - FREE_SUBSCRIBER_COUNT > copyBudget) {
-                subscribers.removeLast().close("this API key has too many user data streams for its event rate");
+        int freeCount = freeCopyCounter.getAsInt();
+        if (subscribers.size() > freeCount) {
+            int copyCount = freeCount + copyBudget.acquireCopies(subscribers.size() - freeCount, clock.time());
+            while (subscribers.size() > copyCount) {
+                subscribers.removeLast().close("this owner has too many user data streams for its event rate");
             }
-            copyBudget -= subscribers.size() - FREE_SUBSCRIBER_COUNT;
         }
         subscribers.forEach(subscriber -> subscriber.send(json));
     }

@@ -2,10 +2,12 @@ package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.legacy.LoginRegisters;
@@ -14,8 +16,11 @@ import com.lucerna.exchange.webapi.session.RulesTracker;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The session that this gateway holds for one API key. */
@@ -39,23 +44,27 @@ public final class WebAccount {
     private final RulesTracker rules;
     private final LoginRegisters legacyRegisters;
 
+    private @Nullable PublicKeyState publicKey;
+
     // AccountSessions
 
     long createTimeMs;
     long lastUseMs;
+    final AtomicInteger pendingCallCount = new AtomicInteger();
 
     public WebAccount(
             SessionGroup group,
             Network network,
             SessionOptions options,
             UserStream stream,
+            FeedGroups feedGroups,
             RulesTracker rules,
             EpochClock clock) {
         this.timeouts = new CallTimeouts(group);
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
         this.unknownPlacements = new UnknownPlacements(group);
-        this.feed = new AccountFeed(group, options, stream, this::advanceListenKey);
+        this.feed = new AccountFeed(group, options, stream, feedGroups, this::advanceListenKey);
         this.session = feed.session;
         this.matchingCommands = new MatchingCommands(session, timeouts, rules);
         this.rules = rules;
@@ -86,12 +95,52 @@ public final class WebAccount {
             return CompletableFuture.failedFuture(
                     new ApiException(ApiException.BAD_API_KEY, "The exchange has ended the session of this API key."));
         }
-        return timeouts.limitWait(session.getFirstLogin());
+        return timeouts.limitWait(session.getFirstLogin()).whenComplete((_, _) -> feed.subscribeIfUnrecorded());
     }
 
     /** Returns the user data stream once it runs, or fails if the key may not read it. */
     public CompletableFuture<UserStream> waitForStream() {
         return timeouts.limitWait(feed.waitForStart()).thenApply(_ -> stream);
+    }
+
+    /** As {@link #waitForStream}, and the stream keeps running until {@code addSubscriber} completes. */
+    public <T> CompletableFuture<T> startStream(Function<UserStream, CompletableFuture<T>> addSubscriber) {
+        return feed.holdSubscription(() -> waitForStream().thenCompose(addSubscriber));
+    }
+
+    /** Counts a connection under this key's owner. */
+    public void attachCaller(Caller caller) {
+        FeedGroups.Group group = feed.findGroup();
+        if (group != null) {
+            caller.attachOwner(group.ownerId, group.budgets.getInputBudget(keyId));
+        }
+    }
+
+    /** Returns the account whose budgets this key uses, or 0 unless it is logged in. */
+    int getOwnerId() {
+        FeedGroups.Group group = feed.findGroup();
+        return group == null ? 0 : group.ownerId;
+    }
+
+    /** A key's public key never changes, so it is read once. */
+    CompletableFuture<PublicKeyState> getPublicKey() {
+        return publicKey != null
+                ? CompletableFuture.completedFuture(publicKey)
+                : PublicKeyState.readKey(session, keyId).thenApply(key -> publicKey = key);
+    }
+
+    /** Returns whether a call or a request awaits its answer. */
+    boolean isBusy() {
+        return pendingCallCount.get() > 0 || session.getSession().getPendingCount() > 0;
+    }
+
+    boolean hasStream() {
+        return feed.getStreamCount() > 0;
+    }
+
+    void closeSession(String reason) {
+        session.close();
+        feed.leaveGroup(reason);
     }
 
     ObjectNode formatPermissions() {
@@ -121,12 +170,17 @@ public final class WebAccount {
 
     /** Returns an order that has just closed, from its last event, or nothing if that does not arrive in time. */
     public CompletableFuture<Optional<OrderState>> waitForClosedOrder(long orderId) {
-        if (feed.isRejected()) {
+        if (!feed.canReadClosedOrders()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return timeouts.limitWait(stream.waitForClose(orderId)).handle((order, _) -> {
-            stream.stopWaiting(orderId);
+        return timeouts.limitWait(stream.closedOrders.waitForOrder(orderId)).handle((order, _) -> {
+            stream.closedOrders.stopWaiting(orderId);
             return Optional.ofNullable(order);
         });
+    }
+
+    /** Follows the description of a command that has taken effect, or gives {@code fallback} if its reads take too long. */
+    public <T> CompletableFuture<T> limitDescription(CompletableFuture<T> description, T fallback) {
+        return timeouts.limitWait(description).exceptionally(_ -> fallback);
     }
 }

@@ -195,8 +195,9 @@ public final class OrderEndpoints {
                 : OrderTargets.cancelInMarket(account, orderId, clientOrderId, catalog.getMarket(marketId));
         CompletableFuture<Optional<OrderState>> firstRead =
                 account.session.readOrder(orderId, clientOrderId).exceptionally(_ -> Optional.empty());
-        return outcome.thenCompose(
-                result -> firstRead.thenCompose(order -> describeCancelledOrder(account, result, order)));
+        return outcome.thenCompose(result -> account.limitDescription(
+                firstRead.thenCompose(order -> describeCancelledOrder(account, result, order)),
+                formatBareCancel(result)));
     }
 
     /**
@@ -212,12 +213,14 @@ public final class OrderEndpoints {
                 : OrderResults.readBack(account, result.orderId());
         return read.thenCompose(known ->
                         known.isPresent() ? completedFuture(known) : account.waitForClosedOrder(result.orderId()))
-                .thenApply(known -> known.filter(
-                                order -> catalog.getMarketsById().containsKey(order.marketId()))
-                        .map(this::formatOrder)
-                        .orElseGet(() -> Json.createObject()
-                                .put("orderId", result.orderId())
-                                .put("status", "CANCELED")));
+                .thenApply(
+                        known -> known.filter(order -> catalog.getMarketsById().containsKey(order.marketId()))
+                                .map(this::formatOrder)
+                                .orElseGet(() -> formatBareCancel(result)));
+    }
+
+    private static JsonNode formatBareCancel(CommandResult result) {
+        return Json.createObject().put("orderId", result.orderId()).put("status", "CANCELED");
     }
 
     public CompletableFuture<JsonNode> cancelBatch(WebAccount account, Ticket ticket, Parameters parameters) {

@@ -100,8 +100,9 @@ final class ConnectionStreams {
                 .submitTask(sessions -> sessions.startCall(
                         key.apiKey(),
                         "",
-                        account -> account.waitForStream()
-                                .thenCompose(userStream -> account.listenKeyLease.runIfValid(key.generation(), () -> {
+                        account -> account.startStream(
+                                userStream -> account.listenKeyLease.runIfValid(key.generation(), () -> {
+                                    account.attachCaller(caller);
                                     stream.userSubscribers = userStream.getSubscribers();
                                     userStream.getSubscribers().addSubscriber(stream);
                                 }))))

@@ -253,8 +253,10 @@ public final class WebApi {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
             CallSequencer sequencer = caller.getSequencer(key);
             String symbol = call.parameters().getText("symbol", "");
-            return callPrivate(sessions ->
-                    sessions.startRead(key, sequencer, symbol, account -> endpoint.apply(account, call.parameters())));
+            return callPrivate(sessions -> sessions.startRead(key, sequencer, symbol, account -> {
+                account.attachCaller(caller);
+                return endpoint.apply(account, call.parameters());
+            }));
         });
     }
 
@@ -263,11 +265,10 @@ public final class WebApi {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
             CallSequencer sequencer = caller.getSequencer(key);
             String symbol = call.parameters().getText("symbol", "");
-            return callPrivate(sessions -> sessions.startCommand(
-                    key,
-                    sequencer,
-                    symbol,
-                    (account, ticket) -> endpoint.handleCall(account, ticket, call.parameters())));
+            return callPrivate(sessions -> sessions.startCommand(key, sequencer, symbol, (account, ticket) -> {
+                account.attachCaller(caller);
+                return endpoint.handleCall(account, ticket, call.parameters());
+            }));
         });
     }
 
@@ -279,12 +280,10 @@ public final class WebApi {
             CallSequencer sequencer = caller.getListenKeySequencer();
             Function<Integer, JsonNode> formatter = generation -> Json.createObject()
                     .put("listenKey", new ListenKey(key, generation).computeToken(caller.getHistoryId()));
-            return callPrivate(sessions -> sessions.startCommand(
-                    key,
-                    sequencer,
-                    "",
-                    (account, ticket) ->
-                            ticket.waitForEarlierResults().thenCompose(_ -> endpoint.apply(account, formatter))));
+            return callPrivate(sessions -> sessions.startListenKeyCall(key, sequencer, (account, ticket) -> {
+                account.attachCaller(caller);
+                return ticket.waitForEarlierResults().thenCompose(_ -> endpoint.apply(account, formatter));
+            }));
         });
     }
 

@@ -28,6 +28,9 @@ public record WebSettings(
     /** An Ed25519 check takes about 80 microseconds of a thread that also serves orders. */
     private static final int SIGNATURE_CHECKS_PER_SECOND = 6_000;
 
+    /** For each owner, so that others cannot block its cancels. */
+    private static final int GUARANTEED_SIGNATURE_CHECKS_PER_SECOND = 10;
+
     public static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1_000, 3_000, 1_000, 20_000, 2_000);
 
     public WebSettings {
@@ -49,6 +52,6 @@ public record WebSettings(
                 new SourceQuota<>(maxConnections),
                 new AnonymousCallLimiter(anonymousCallsPerSecond, clock),
                 new AnonymousCallLimiter(connectionsPerSecond, clock),
-                new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, clock));
+                new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, GUARANTEED_SIGNATURE_CHECKS_PER_SECOND, clock));
     }
 }

@@ -22,6 +22,17 @@ final class AnonymousCallLimiterTest {
         assertThat(countAdmitted("busy", 1)).isEqualTo(1_000);
     }
 
+    @Test
+    void grantsEachSourceItsGuaranteeBeyondTheLimit() {
+        var guaranteeing = new AnonymousCallLimiter(2_000, 10, () -> nowMs);
+        for (int owner = 0; owner < 30; owner++) {
+            while (guaranteeing.tryAcquire(owner, 1)) {}
+        }
+
+        assertThat(IntStream.range(0, 100).filter(_ -> guaranteeing.tryAcquire("late", 1)))
+                .hasSize(10);
+    }
+
     private long countAdmitted(Object source, int weight) {
         return IntStream.range(0, 5_000)
                 .filter(_ -> limiter.tryAcquire(source, weight))

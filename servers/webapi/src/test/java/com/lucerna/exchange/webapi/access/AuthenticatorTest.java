@@ -20,8 +20,9 @@ class AuthenticatorTest {
     private static final SigningKey PRIVATE_KEY = SigningKey.generateKey(new SplittableRandom(1));
     private static final String TEXT = "timestamp=1000";
 
+    private final AnonymousCallLimiter limiter = new AnonymousCallLimiter(80, () -> 1_000);
     private final Authenticator authenticator = new Authenticator(
-            new AcceptedSecrets(List.of(MASTER_SECRET)), new AnonymousCallLimiter(80, () -> 1_000), () -> 1_000);
+            new AcceptedSecrets(List.of(MASTER_SECRET)), keyId -> limiter.tryAcquire(keyId, 1), () -> 1_000);
 
     @Test
     void oneKeyTakesAtMostHalfOfTheSignatureChecks() {

@@ -69,8 +69,22 @@ final class UserSubscribersTest {
         assertThat(sockets.subList(0, 2)).allMatch(socket -> socket.eventCount == 100_000 && !socket.isClosed);
         List<CountingSubscriber> charged = sockets.subList(2, sockets.size());
         assertThat(charged).allMatch(socket -> socket.isClosed);
-        assertThat(charged.stream().mapToInt(socket -> socket.eventCount).sum())
-                .isEqualTo(UserSubscribers.MAX_COPY_BUDGET);
+        assertThat(charged.stream().mapToInt(socket -> socket.eventCount).sum()).isEqualTo(CopyBudget.MAX_COPY_COUNT);
+    }
+
+    @Test
+    void theKeysOfAnOwnerShareOneBudget() {
+        var budget = new CopyBudget();
+        subscribers.shareBudget(budget, () -> 2);
+        var otherKey = new UserSubscribers(() -> nowMs);
+        otherKey.shareBudget(budget, () -> 0);
+        var socket = new CountingSubscriber();
+        otherKey.addSubscriber(socket);
+
+        publishEvents(100_000, 0);
+        otherKey.publishEvent(new byte[0]);
+
+        assertThat(socket.isClosed).isTrue();
     }
 
     private void publishEvents(int eventCount, long intervalMs) {

@@ -49,6 +49,7 @@ import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkListener;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +57,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -91,6 +93,11 @@ final class ScriptedShard implements LinkListener {
     volatile boolean hasReadScope = true;
     volatile @Nullable RefusalReason readRefusal;
     volatile int marketCount = 2;
+
+    /** Gives the account, which is its own owner, of a key id. */
+    volatile IntUnaryOperator accountIdFunction = _ -> 2;
+
+    final Set<Link> accountLinks = new HashSet<>();
 
     /** The most frames that were delayed at one time. */
     final AtomicInteger maxDelayedCount = new AtomicInteger();
@@ -132,6 +139,15 @@ final class ScriptedShard implements LinkListener {
     void publishEvents() {
         sequence++;
         linksByFeed.keySet().forEach(this::sendEvent);
+    }
+
+    /** Sends the next account event to each link that has subscribed, and not only to the last. */
+    void publishToAccountSubscribers() {
+        sequence++;
+        for (Link link : accountLinks) {
+            linksByFeed.put(FeedKind.ACCOUNT, link);
+            sendEvent(FeedKind.ACCOUNT);
+        }
     }
 
     /** Sends the event that {@code encoder} writes for the account's next sequence number. */
@@ -232,9 +248,11 @@ final class ScriptedShard implements LinkListener {
             case ReadDecoder.TEMPLATE_ID -> answerRead(link, wrapDecoder(new ReadDecoder(), frame, 0));
             case SubscribeDecoder.TEMPLATE_ID ->
                 startFeed(link, wrapDecoder(new SubscribeDecoder(), frame, 0).feed());
-            case UnsubscribeDecoder.TEMPLATE_ID ->
-                linksByFeed.remove(
-                        wrapDecoder(new UnsubscribeDecoder(), frame, 0).feed());
+            case UnsubscribeDecoder.TEMPLATE_ID -> {
+                FeedKind feed = wrapDecoder(new UnsubscribeDecoder(), frame, 0).feed();
+                linksByFeed.remove(feed);
+                accountLinks.removeIf(other -> feed == FeedKind.ACCOUNT && other.equals(link));
+            }
             case HeartbeatDecoder.TEMPLATE_ID ->
                 send(link, writer.begin(new HeartbeatEncoder()).timeMs(0));
             default -> {}
@@ -247,15 +265,16 @@ final class ScriptedShard implements LinkListener {
         if (login.slot() != 0 && login.keyId() != Limits.OBSERVER_KEY_ID && !isStale) {
             connectionNumbersBySlot.put(login.slot(), login.connectionNumber());
         }
-        send(
-                link,
-                writer.begin(new LoginReplyEncoder())
-                        .status(isStale ? LoginStatus.STALE_CONNECTION : LoginStatus.ACCEPTED)
-                        .accountId(2)
-                        .windowSize(16_384)
-                        .connectionNumber(Math.max(lastNumber, login.connectionNumber()))
-                        .lastSequence(0)
-                        .timeMs(0));
+        LoginReplyEncoder reply = writer.begin(new LoginReplyEncoder())
+                .status(isStale ? LoginStatus.STALE_CONNECTION : LoginStatus.ACCEPTED)
+                .accountId(accountIdFunction.applyAsInt(login.keyId()))
+                .ownerId(accountIdFunction.applyAsInt(login.keyId()))
+                .windowSize(16_384)
+                .connectionNumber(Math.max(lastNumber, login.connectionNumber()))
+                .lastSequence(0)
+                .timeMs(0);
+        reply.scopes().read(hasReadScope);
+        send(link, reply);
     }
 
     private void startFeed(Link link, FeedKind feed) {
@@ -263,6 +282,9 @@ final class ScriptedShard implements LinkListener {
             sendStatus(link, feed, SubscriptionStatus.REJECTED);
         } else if (!isCutOff) {
             linksByFeed.put(feed, link);
+            if (feed == FeedKind.ACCOUNT) {
+                accountLinks.add(link);
+            }
             sendStatus(link, feed, SubscriptionStatus.ACTIVE);
             if (feed == FeedKind.DEPTH) {
                 sendEvent(feed);
@@ -385,5 +407,7 @@ final class ScriptedShard implements LinkListener {
     }
 
     @Override
-    public void onClose(Link link, String reason) {}
+    public void onClose(Link link, String reason) {
+        accountLinks.remove(link);
+    }
 }

@@ -21,6 +21,7 @@ import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import com.lucerna.exchange.transport.local.InProcessNetwork;
 import com.lucerna.exchange.transport.netty.EventLoops;
 import com.lucerna.exchange.webapi.account.AccountSessions;
+import com.lucerna.exchange.webapi.account.FeedGroups;
 import com.lucerna.exchange.webapi.account.UserStream;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
@@ -101,6 +102,7 @@ final class WebFixture implements AutoCloseable {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
             var catalog = new MarketCatalog(observer);
             var rules = new RulesTracker(observer);
+            var feedGroups = new FeedGroups();
             return new AccountSessions(
                     catalog,
                     key -> {
@@ -110,11 +112,12 @@ final class WebFixture implements AutoCloseable {
                                 clientNetwork,
                                 SessionOptions.createDefault(List.of(address), key),
                                 new UserStream(catalog, "USDT", clock),
+                                feedGroups,
                                 rules,
                                 clock);
                     },
                     clock,
-                    1);
+                    settings.maxSessions());
         });
         try {
             server = new WebServer(
@@ -157,9 +160,14 @@ final class WebFixture implements AutoCloseable {
     }
 
     String signRequest(String method, String path, String parameters) {
+        return signRequest(KEY, method, path, parameters);
+    }
+
+    String signRequest(ApiKey key, String method, String path, String parameters) {
         String query = parameters + "&timestamp=" + nowMs;
-        return method + " /fapi/" + path + "?" + query + "&signature=" + sign(query) + " HTTP/1.1\r\nX-MBX-APIKEY: "
-                + KEY.computeWebKey() + "\r\n\r\n";
+        return method + " /fapi/" + path + "?" + query + "&signature="
+                + HexFormat.of().formatHex(key.sign(query.getBytes(UTF_8))) + " HTTP/1.1\r\nX-MBX-APIKEY: "
+                + key.computeWebKey() + "\r\n\r\n";
     }
 
     static String sign(String text) {

@@ -1,0 +1,15 @@
+# Calls far above the rate limit delayed other traders' REST cancels
+
+State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** One key pipelined batch amends on 64 connections. Another trader's median cancel rose from under 50 ms to 1.6 s.
+
+**Cause.** The thread that serves all calls parses each one before a rate limit can refuse it.
+
+**Fix.** The bytes that an owner's connections send are paced (`InputBudget`). A connection that overdraws the budget is not read until the debt is repaid. An owner key has a budget of its own.
+
+**Cost.** An owner can send 2,000 bytes a second for each request of its rate limit, so 2 MB/s by default. A raised limit applies from the next web login of one of its keys.
+
+**Test.** `InputGateTest`.

@@ -1,0 +1,41 @@
+package com.lucerna.exchange.webapi.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class InputGateTest {
+    private final InputBudget budget = new InputBudget();
+
+    @Test
+    void pausesAConnectionUntilItsOwnerHasRepaidItsBytes() {
+        var channel = new EmbeddedChannel();
+        var gate = new InputGate(channel);
+        channel.pipeline().addLast(gate);
+        channel.freezeTime();
+        gate.setBudget(budget);
+
+        assertThat(channel.writeInbound(Unpooled.wrappedBuffer(new byte[2_000_000])))
+                .isTrue();
+
+        assertThat(channel.config().isAutoRead()).isFalse();
+        channel.advanceTimeBy(750, TimeUnit.MILLISECONDS);
+        channel.runPendingTasks();
+        assertThat(channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void theBudgetFollowsTheRateLimit() {
+        budget.setRateLimit(10_000);
+        for (long timeMs = 0; timeMs < 2_000; timeMs++) {
+            assertThat(budget.chargeBytes(20_000, TimeUnit.MILLISECONDS.toNanos(timeMs)))
+                    .isZero();
+        }
+
+        assertThat(budget.chargeBytes(20_000_000, TimeUnit.SECONDS.toNanos(2)))
+                .isEqualTo(TimeUnit.MILLISECONDS.toNanos(750));
+    }
+}

@@ -1,0 +1,142 @@
+package com.lucerna.exchange.webapi.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An owner gains no sessions, connections or copies of events by creating keys. A key's account is its id divided by 100. */
+class OwnerBudgetTest {
+    private static final int MAX_SESSIONS = 4;
+    private static final int MAX_CONNECTIONS = 8;
+
+    @AutoClose
+    private final WebFixture fixture =
+            new WebFixture(new WebSettings(true, "USDT", 1, MAX_SESSIONS, MAX_CONNECTIONS, 1_000, 100, 1 << 20));
+
+    private TestConnection connection;
+
+    @BeforeEach
+    void connect() throws Exception {
+        fixture.shard.accountIdFunction = keyId -> keyId / 100;
+        connection = fixture.connect();
+    }
+
+    @Test
+    void theKeysOfAnAccountShareOneSubscription() throws Exception {
+        for (int keyId = 200; keyId < 200 + MAX_SESSIONS; keyId++) {
+            logIn(connection, keyId);
+        }
+        assertThat(countSubscriptions()).isOne();
+
+        for (int keyId = 200; keyId < 200 + MAX_SESSIONS; keyId++) {
+            createListenKey(keyId);
+        }
+        fixture.runOnShard(fixture.shard::publishToAccountSubscribers);
+        // These calls follow the event and the unsubscriptions on each link.
+        for (int count = 0; count < 2 * MAX_SESSIONS; count++) {
+            logIn(connection, 200 + count % MAX_SESSIONS);
+        }
+        assertThat(countSubscriptions()).isOne();
+    }
+
+    @Test
+    void aNewKeyReplacesASessionOfTheOwnerThatHasTheMost() throws Exception {
+        TestConnection oldestStream = openStream(300);
+        TestConnection replacedStream = openStream(200);
+        openStream(201);
+        openStream(202);
+
+        logIn(connection, 400);
+
+        assertThat(replacedStream.readMessage().get("closeReason").asString()).contains("another API key");
+        fixture.runOnShard(fixture.shard::publishToAccountSubscribers);
+        assertThat(oldestStream.readMessage().get("e").asString()).isEqualTo("ACCOUNT_UPDATE");
+    }
+
+    @Test
+    void aCancelGetsASessionWhileOtherOwnersStreamOnAll() throws Exception {
+        for (int accountId = 2; accountId < 2 + MAX_SESSIONS; accountId++) {
+            openStream(100 * accountId);
+        }
+        assertThat(sendCall(connection, 900, "GET", "v1/accountConfig", "").status())
+                .isEqualTo(503);
+
+        assertThat(callUntilAnswered(connection, 900, "DELETE", "v1/allOpenOrders", "symbol=M1")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void anOwnerCannotHoldAllConnectionsWithOneKeyOnEach() throws Exception {
+        logIn(connection, 200);
+        for (int keyId = 201; keyId < 200 + MAX_CONNECTIONS; keyId++) {
+            logIn(fixture.connect(), keyId);
+        }
+
+        assertThat(logIn(fixture.connect(), 300).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aCancelIsAnsweredWhileTheReadsOfItsOwnerWait() throws Exception {
+        logIn(connection, 200);
+        fixture.shard.orders.addOrder(1, "old", 5, 0);
+        fixture.runOnShard(() -> fixture.reads.deferReads(OrderQueryDecoder.TEMPLATE_ID));
+
+        TestConnection.Response response = sendCall(connection, 200, "DELETE", "v1/order", "orderId=1");
+
+        assertThat(response.body().get("status").asString()).isEqualTo("CANCELED");
+    }
+
+    private TestConnection openStream(int keyId) throws Exception {
+        // The scripted shard has one register for the listen keys of all API keys.
+        fixture.shard.connectionNumbersBySlot.clear();
+        TestConnection socket = fixture.connect().upgrade("/ws");
+        socket.sendMessages("{\"id\":1,\"method\":\"SUBSCRIBE\",\"params\":[\"" + createListenKey(keyId) + "\"]}");
+        assertThat(socket.readMessage().has("error")).isFalse();
+        // Orders the sessions by their last use.
+        long laterMs = fixture.nowMs + 1;
+        fixture.nowMs = laterMs;
+        return socket;
+    }
+
+    private String createListenKey(int keyId) throws IOException {
+        return callUntilAnswered(connection, keyId, "POST", "v1/listenKey", "")
+                .body()
+                .get("listenKey")
+                .asString();
+    }
+
+    private TestConnection.Response logIn(TestConnection target, int keyId) throws IOException {
+        TestConnection.Response response = callUntilAnswered(target, keyId, "GET", "v2/balance", "");
+        assertThat(response.status()).isEqualTo(200);
+        return response;
+    }
+
+    /** On a slow machine a login takes longer than a call waits. A lack of sessions is no reason to repeat the call. */
+    private TestConnection.Response callUntilAnswered(
+            TestConnection target, int keyId, String method, String path, String parameters) throws IOException {
+        TestConnection.Response response;
+        do {
+            response = sendCall(target, keyId, method, path, parameters);
+        } while (response.status() == 503 && !response.body().toString().contains("max_sessions"));
+        return response;
+    }
+
+    private TestConnection.Response sendCall(
+            TestConnection target, int keyId, String method, String path, String parameters) throws IOException {
+        return target.call(
+                fixture.signRequest(ApiKey.derive(WebFixture.MASTER_SECRET, keyId), method, path, parameters));
+    }
+
+    private int countSubscriptions() {
+        var count = new CompletableFuture<Integer>();
+        fixture.runOnShard(() -> count.complete(fixture.shard.accountLinks.size()));
+        return count.join();
+    }
+}
