@@ -87,14 +87,16 @@ final class LargeIdsTest {
     }
 
     private static void checkHandoffIsAborted(TradingExchange trading) {
+        trading.runCommand("upgrade", "run", "--rules-version", RulesVersion.V5).expectSuccess();
         assertThat(trading.runCommand("upgrade", "run", "--rules-version", RulesVersion.V4)
                         .expectFailure())
                 .contains("exceed the limits of rulesVersion=4");
-        trading.runCommand("upgrade", "retire", "--generation", 2).expectSuccess();
+        trading.runCommand("upgrade", "retire", "--generation", 3).expectSuccess();
         Waits.waitUntil(
                 "the registry has the abort",
                 TestExchange.TIMEOUT,
                 () -> trading.registry.getClusters().findPending().isEmpty());
+        trading.runCommand("upgrade", "run").expectSuccess();
     }
 
     private static void tradeOneLot(TradingExchange trading, ExchangeClient buyer, long expectedLots) {
