@@ -1,6 +1,6 @@
 # engine-01-unchecked-replay-tail: The check of a replay omits the last released outputs
 
-State: open. It is fixed unless the gateway that released the last outputs stays down.
+State: fixed. [r6-k17](r6-k17-unchecked-replay-tail.md) closed the remaining case, under rules version 6. The rest of this file describes the state before that.
 
 It remains from the fix of [engine-01](engine-01-cache-outlives-clock-step.md), whose author found it by reading the code.
 

@@ -18,4 +18,6 @@ crossed the old gateway's close. The reset discarded the `SUPERSEDED` notice. Th
 
 **Cost.** A second sync in series on the order path. The [earlier comparison](../release-rule.md#result) of the two rules had a p50 of about 1.6 ms against 0.8 ms on one shared disk.
 
+The reproduction waits for an acknowledgment during the stall, which no longer comes. A copy applies the same faults after its last attempt, and checks the last acknowledged order.
+
 **Tests.** `UnsyncedReleaseTest.defaultRuleLosesNothingInAPowerLossWithCopiesFromAfterTheLastSync`. The other tests of that class and `ReleaseWindowTest` now turn the setting on, and are otherwise unchanged.

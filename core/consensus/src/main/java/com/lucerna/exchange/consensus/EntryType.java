@@ -1,13 +1,15 @@
 package com.lucerna.exchange.consensus;
 
-/** The kind of a log entry. An application skips every kind except {@link #APPLICATION}. */
+/** The kind of a log entry. Only an {@link #APPLICATION} entry changes an application's state. */
 public enum EntryType {
     /** A payload given to {@link RaftNode#propose}. */
     APPLICATION,
     /** The first entry of a leader's term; its payload is empty. */
     TERM_START,
     /** Admits one incarnation of a recovering node as a voter. */
-    REJOIN;
+    REJOIN,
+    /** A payload given to {@link RaftNode#appendAnnotation}. Releases up to 9953d830 cannot read it. */
+    ANNOTATION;
 
     private static final EntryType[] VALUES = values();
 

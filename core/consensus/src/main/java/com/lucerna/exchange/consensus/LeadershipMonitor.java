@@ -40,6 +40,11 @@ final class LeadershipMonitor {
         return successor != null;
     }
 
+    /** While this is true, a further entry could make the successor lose its election. */
+    boolean hasNotifiedSuccessor() {
+        return successor != null && isSuccessorNotified;
+    }
+
     void startTransfer(int successorId, String reason, int maxCatchUpTimeouts) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);

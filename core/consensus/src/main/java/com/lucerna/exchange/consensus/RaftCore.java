@@ -234,6 +234,13 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
+    public long appendAnnotation(DirectBuffer payload) {
+        return getTermStartIndex() == Long.MAX_VALUE || monitor.hasNotifiedSuccessor()
+                ? NOT_APPENDED
+                : leader.append(EntryType.ANNOTATION, payload, 0, payload.capacity());
+    }
+
+    @Override
     public boolean canPropose() {
         return getTermStartIndex() != Long.MAX_VALUE && !monitor.isTransferring();
     }

@@ -52,6 +52,9 @@ public interface RaftNode {
      */
     long propose(DirectBuffer payload, int offset, int length);
 
+    /** As {@link #propose}, for an {@link EntryType#ANNOTATION}, which a transfer of leadership refuses only once the successor campaigns. */
+    long appendAnnotation(DirectBuffer payload);
+
     /** Returns whether this node leads, has appended its term's first entry and is not transferring leadership. */
     boolean canPropose();
 

@@ -190,12 +190,16 @@ final class PeerProtocol implements OperatorLink.Handler {
                         status.isRegistryReached() == Flag.YES,
                         status.leaderPriority()),
                 parts.clock.nanoTime());
+        // A snapshot raises the held index of a peer whose log disk stalls.
+        boolean holdsNoEntry =
+                status.heldIndex() == status.baseLogIndex() && status.lastLogIndex() > status.baseLogIndex();
         parts.peerMajority.recordReport(
                 peerId,
                 status.unusableMask(),
                 status.heldIndex(),
-                parts.clusterLogSpace.getPeerSpace(peerId).isClosedToNewOrders()
-                        && !parts.logSpace.isClosedToNewOrders(),
+                holdsNoEntry
+                        || (parts.clusterLogSpace.getPeerSpace(peerId).isClosedToNewOrders()
+                                && !parts.logSpace.isClosedToNewOrders()),
                 parts.clock.nanoTime());
         parts.standbyHealth.recordPeerMask(peerId, status.defectMask());
         if (status.probeId() != 0) {

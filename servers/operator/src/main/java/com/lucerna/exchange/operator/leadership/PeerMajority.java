@@ -39,10 +39,10 @@ public final class PeerMajority {
      * Takes a peer's status.
      *
      * @param heldIndex the last committed entry on its disk, or 0 from an earlier release
-     * @param lacksSpace whether it is short of log space although this operator is not
+     * @param cannotStore whether it has synced no entry after its snapshot, or is short of log space although this operator is not
      */
-    public void recordReport(int peerId, int unusableMask, long heldIndex, boolean lacksSpace, long nowNs) {
-        boolean isStoring = !lacksSpace && (heldIndex == 0 || heldIndex >= requiredHeldIndex);
+    public void recordReport(int peerId, int unusableMask, long heldIndex, boolean cannotStore, long nowNs) {
+        boolean isStoring = !cannotStore && (heldIndex == 0 || heldIndex >= requiredHeldIndex);
         unusableMasks[peerId] = unusableMask | (isStoring ? 0 : 1 << peerId);
         reportTimesNs[peerId] = nowNs;
         reportedMask |= 1 << peerId;

@@ -106,7 +106,7 @@ public final class OutputHasher {
                 return;
             }
         }
-        divergence = isAlignedWithLog ? replayChecker.findDivergence(slot, slot.getHashPrefix()) : null;
+        divergence = isAlignedWithLog ? replayChecker.findDivergence(slot, history) : null;
         if (divergence != null) {
             return;
         }

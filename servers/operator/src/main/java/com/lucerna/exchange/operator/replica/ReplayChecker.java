@@ -42,9 +42,31 @@ final class ReplayChecker {
         }
     }
 
-    /** Returns a divergence if {@code slot} has the marked entry, and the output hash after it is another. */
+    /** Returns a divergence if {@code slot} has the marked entry or a {@link LoggedHash}, and this replay has another hash. */
     @Nullable
-    Divergence findDivergence(Slot slot, long hashPrefix) {
+    Divergence findDivergence(Slot slot, HashHistory history) {
+        Divergence divergence = compareMark(slot, slot.getHashPrefix());
+        return divergence == null && slot.kind == Slot.Kind.RAFT_ENTRY && slot.inputLength > 0
+                ? compareLoggedHash(LoggedHash.decode(slot.getInput()), history)
+                : divergence;
+    }
+
+    /** Logged hashes count only after the mark, so that the deletion of its file accepts a replay that differs. */
+    private @Nullable Divergence compareLoggedHash(LoggedHash logged, HashHistory history) {
+        if (mark.equals(OutputMark.NONE)
+                || logged.index() <= mark.index()
+                || !history.contains(logged.index())
+                || history.getPosition(logged.index()) != logged.position()
+                || history.getHashPrefix(logged.index()) == logged.hashPrefix()) {
+            return null;
+        }
+        return Divergence.createOutvoted(
+                logged.position(),
+                "the replay has %s, but the released outputs have hashPrefix=%016x in the log"
+                        .formatted(history.describeIndex(logged.index()), logged.hashPrefix()));
+    }
+
+    private @Nullable Divergence compareMark(Slot slot, long hashPrefix) {
         if (slot.index != mark.index()
                 || slot.term != mark.term()
                 || slot.position != mark.position()

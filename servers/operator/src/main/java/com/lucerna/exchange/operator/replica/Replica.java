@@ -181,6 +181,11 @@ public final class Replica {
             pipeline.putInput(slot, reader.getBuffer(), reader.getOffset(), reader.getLength());
         } else {
             slot = pipeline.claimSlot(Slot.Kind.RAFT_ENTRY, index, reader.getTerm());
+            pipeline.putInput(
+                    slot,
+                    reader.getBuffer(),
+                    reader.getOffset(),
+                    reader.getType() == EntryType.ANNOTATION ? reader.getLength() : 0);
         }
         pipeline.markSubmitted(slot);
         progress.markSubmitted(index);

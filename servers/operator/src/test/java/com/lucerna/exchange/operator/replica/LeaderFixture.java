@@ -223,6 +223,8 @@ public final class LeaderFixture implements AutoCloseable {
                         Map.entry("isVoter", _ -> true),
                         Map.entry("canPropose", _ -> true),
                         Map.entry("getMatchIndex", _ -> commitIndex),
+                        // The annotations count as synced at once, and take no index.
+                        Map.entry("appendAnnotation", _ -> 1L),
                         Map.entry("propose", arguments -> {
                             byte[] payload = new byte[(int) arguments[2]];
                             ((DirectBuffer) arguments[0]).getBytes((int) arguments[1], payload);

@@ -7,14 +7,13 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,23 +71,33 @@ class SlowSnapshotDiskTest {
 
     @Test
     void noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall() {
-        assertDifferentReplayIsNotServed(_ -> {});
+        assertDifferentReplayIsNotServed(_ -> () -> {});
     }
 
     @Test
     void noOperatorServesADifferentReplayAfterTheGatewaysRestartToo() {
-        assertDifferentReplayIsNotServed(gateway -> gateway.cutPower().run());
+        assertDifferentReplayIsNotServed(gateway -> {
+            gateway.cutPower().run();
+            return () -> {};
+        });
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "engine-01-unchecked-replay-tail",
-            message = "the verified position of a replay that differs")
     void noOperatorAcceptsADifferentReplayWhileTheGatewaysAreDown() {
         assertDifferentReplayIsNotServed(GatewayServer::kill);
     }
 
-    private static void assertDifferentReplayIsNotServed(Consumer<GatewayServer> gatewayFault) {
+    @Test
+    void noOperatorAcceptsADifferentReplayAfterAPowerLossWhileTheGatewaysAreDown() {
+        assertDifferentReplayIsNotServed(OperatorServer::cutPower, GatewayServer::cutPower);
+    }
+
+    private static void assertDifferentReplayIsNotServed(Function<GatewayServer, Runnable> gatewayFault) {
+        assertDifferentReplayIsNotServed(OperatorServer::kill, gatewayFault);
+    }
+
+    private static void assertDifferentReplayIsNotServed(
+            Function<OperatorServer, Runnable> operatorFault, Function<GatewayServer, Runnable> gatewayFault) {
         assertPassesUntraced(createShape(3_000, 16 << 20), simulation -> {
             simulation.waitUntil(
                     "a checkpoint",
@@ -100,8 +109,9 @@ class SlowSnapshotDiskTest {
             simulation.workload.placeRestingOrders(3);
             simulation.runForMs(100);
             long releasedPosition = getLeader(simulation).createReport().verifiedPosition();
-            Runnable restart = injectOnAll(simulation, OperatorServer::kill);
-            simulation.gateways.forEach(gatewayFault);
+            Runnable restart = injectOnAll(simulation, operatorFault);
+            List<Runnable> repairGateways =
+                    simulation.gateways.stream().map(gatewayFault).toList();
             repairDisks.run();
             Runnable repairEngines = injectOnAll(simulation, OperatorServer::divergeRepeatedly);
             restart.run();
@@ -115,6 +125,7 @@ class SlowSnapshotDiskTest {
                     .allMatch(report -> report.alarms().stream().anyMatch(alarm -> alarm.contains("released outputs")));
             repairEngines.run();
             injectOnAll(simulation, OperatorServer::kill).run();
+            repairGateways.forEach(Runnable::run);
         });
     }
 }

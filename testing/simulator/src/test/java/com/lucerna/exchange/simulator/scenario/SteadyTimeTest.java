@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -194,6 +195,21 @@ class SteadyTimeTest {
             simulation.runForMs(4_000);
             repairThird.run();
             simulation.waitUntilHealthy();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k14-fast-clock-fires-dead-man-switch", message = "the bids before the deadline")
+    void restartWithAFastClockAndWithoutTheThirdOperatorFiresNoTimer() {
+        assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            List<Runnable> restarts =
+                    operators.stream().map(OperatorServer::kill).toList();
+            operators.getFirst().getHost().setClockOffsetMs(3_600_000);
+            simulation.runForMs(3_000);
+            restarts.subList(0, 2).forEach(Runnable::run);
+            simulation.runForMs(10_500);
+            restarts.getLast().run();
         });
     }
 
