@@ -66,6 +66,17 @@ export class Firm {
     assert.match(volumes, new RegExp(`^${this.key.account},200.0+,200.0+\\s`, "m"));
   }
 
+  async changeLimitWithoutReadScope() {
+    const { deployment } = this;
+    const line = await deployment.run("api-key", "create", "owner", "--scopes", "risk", "--key", this.key.key);
+    const riskKey = Object.fromEntries(new URLSearchParams(line.trim().replaceAll(" ", "&")));
+    await deployment.run("risk", "set-limits", "--max-position-notional", 500_000, "--key", this.key.key);
+    await deployment.run("risk", "set-limits", "--max-order-notional", 400_000, "--key", riskKey.key);
+    assert.match(await deployment.run("risk", "list", "--key", this.key.key), /OWNER .* 400000[.0]* +500000/);
+    await assert.rejects(deployment.run("risk", "list", "--key", riskKey.key), /needs a key with the read scope/);
+    return riskKey;
+  }
+
   async blockRunningBot() {
     await this.bots[1].clients[0].createOrder(SYMBOL, "market", "sell", 0.1, undefined, { triggerPrice: 1 });
     let isAcknowledged = false;

@@ -409,6 +409,17 @@
     <field name="maxPositionNotional" id="4" type="int64"/>
     <field name="preventsSelfTrades" id="5" type="Flag"/>
   </sbe:message>
+  <!-- A SetRiskLimits that leaves each setting whose keeps flag is YES as it is. The value of such a setting must still be valid. -->
+  <sbe:message name="UpdateRiskLimits" id="69" sinceVersion="5">
+    <field name="level" id="1" type="RiskLevel"/>
+    <field name="targetId" id="2" type="int32"/>
+    <field name="maxOrderNotional" id="3" type="int64"/>
+    <field name="maxPositionNotional" id="4" type="int64"/>
+    <field name="preventsSelfTrades" id="5" type="Flag"/>
+    <field name="keepsMaxOrderNotional" id="6" type="Flag"/>
+    <field name="keepsMaxPositionNotional" id="7" type="Flag"/>
+    <field name="keepsPreventsSelfTrades" id="8" type="Flag"/>
+  </sbe:message>
 
   <!-- Takes the place of Withdraw, Transfer, CreateKey and DeleteKey for an account with an owner key, whose session sends it.
        signature covers the text of OwnerStatement. nonce is a Unix time in milliseconds, within 60 s of the log time and above
@@ -927,7 +938,7 @@
     <field name="maxEngineAccountId" id="60" type="OptionalInt32" sinceVersion="5"/>
     <field name="maxEngineKeyId" id="61" type="OptionalInt32" sinceVersion="5"/>
   </sbe:message>
-  <!-- keys are the unrevoked ones that CreateKey made. controls are the first 1,024 by (level, targetId) that restrict anything. -->
+  <!-- keys are the unrevoked ones that CreateKey made. controls are those that restrict anything, by (level, targetId). They end at 16,384, which only keys from the administrator can exceed. -->
   <sbe:message name="OwnerReply" id="88" sinceVersion="4">
     <field name="ownerId" id="1" type="int32"/>
     <field name="feeTier" id="2" type="int32"/>

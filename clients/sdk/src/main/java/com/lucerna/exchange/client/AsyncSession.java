@@ -57,6 +57,7 @@ public final class AsyncSession {
     private final Long2ObjectHashMap<PendingQuery<?>> pendingQueries = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<BookSynchronizer> books = new Int2ObjectHashMap<>();
     private long lastReadPosition;
+    private boolean hasReadScope;
     private String lastDisconnectReason = "no gateway has answered";
 
     /** Creates the session and connects it. {@code observer} gets its connection and stream events, and the outcomes of
@@ -134,6 +135,15 @@ public final class AsyncSession {
     /** Needs rules version 5. */
     public CompletableFuture<OwnerState> readOwner() {
         return read(Queries.encodeOwnerQuery(0), OwnerState::decode);
+    }
+
+    /** As {@link #readOwner}, but fails with {@code NOT_PERMITTED} for a key without the read scope, whose lists would be empty. */
+    public CompletableFuture<OwnerState> readOwnerLists() {
+        return readOwner()
+                .thenCompose(owner -> hasReadScope
+                        ? CompletableFuture.completedFuture(owner)
+                        : CompletableFuture.failedFuture(
+                                new ExchangeException.QueryRejected(ResultCode.NOT_PERMITTED)));
     }
 
     /** Reads the secret of an unrevoked key that this session's key has created. */
@@ -278,6 +288,7 @@ public final class AsyncSession {
     private final class Dispatcher implements SessionListener {
         @Override
         public void onLogin(LoginReplyDecoder reply) {
+            hasReadScope = reply.scopes().read();
             observer.onLogin(reply);
             firstLogin.complete(reply.accountId());
         }

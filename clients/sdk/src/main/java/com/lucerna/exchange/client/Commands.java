@@ -44,11 +44,14 @@ import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferEncoder;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawEncoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceEncoder;
+import java.util.Objects;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable batch of commands. They execute in the order added, and each gets its own result. */
 public final class Commands {
@@ -312,7 +315,7 @@ public final class Commands {
     }
 
     /**
-     * Sets limits in cash units that apply in each market; 0 is no limit. Needs the risk scope.
+     * Replaces all limits of the target. They are in cash units, and apply in each market; 0 is no limit. Needs the risk scope.
      *
      * @param preventsSelfTrades only for {@link RiskLevel#OWNER}: whether all its accounts count as one in self-trade prevention
      */
@@ -328,6 +331,24 @@ public final class Commands {
                 .maxOrderNotional(maxOrderNotional)
                 .maxPositionNotional(maxPositionNotional)
                 .preventsSelfTrades(preventsSelfTrades ? Flag.YES : Flag.NO));
+    }
+
+    /** As {@link #setRiskLimits}, but a null keeps the present setting. Earlier rules than version 6 answer {@code MALFORMED}. */
+    public Commands updateRiskLimits(
+            RiskLevel level,
+            int targetId,
+            @Nullable Long maxOrderNotional,
+            @Nullable Long maxPositionNotional,
+            @Nullable Boolean preventsSelfTrades) {
+        return append(list.begin(new UpdateRiskLimitsEncoder())
+                .level(level)
+                .targetId(targetId)
+                .maxOrderNotional(Objects.requireNonNullElse(maxOrderNotional, 0L))
+                .maxPositionNotional(Objects.requireNonNullElse(maxPositionNotional, 0L))
+                .preventsSelfTrades(Objects.requireNonNullElse(preventsSelfTrades, false) ? Flag.YES : Flag.NO)
+                .keepsMaxOrderNotional(maxOrderNotional == null ? Flag.YES : Flag.NO)
+                .keepsMaxPositionNotional(maxPositionNotional == null ? Flag.YES : Flag.NO)
+                .keepsPreventsSelfTrades(preventsSelfTrades == null ? Flag.YES : Flag.NO));
     }
 
     /** Reports index prices as one source. Needs the oracle scope. */

@@ -148,6 +148,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V4;
     }
 
+    /** An isolated account gets a top-up only for an order that trades or rests, and returns it however the order ends. */
+    public boolean returnsOrderMargin() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean reportsFundingRemainder() {
         return version >= RulesVersion.V3;
     }
@@ -280,6 +285,31 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    /** The retries of deferred stops have their own budget, and their holders take turns. */
+    public boolean rotatesRetries() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** A stop that closes its position takes the position's size at each firing, also after a fill. */
+    public boolean resizesClosePositionStops() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** The mass quotes of a batch share a budget of removals. */
+    public boolean limitsQuoteRemovals() {
+        return version <= RulesVersion.V5;
+    }
+
+    /** Orders that are not reduce-only cannot spend the match steps of those that are. */
+    public boolean reservesStepsForReduceOnly() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** An order that can rest counts toward each position limit, unless it is reduce-only. */
+    public boolean limitsRestingClosingOrders() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean chargesRejectedTriggers() {
         return version >= RulesVersion.V3;
     }
@@ -309,6 +339,10 @@ public record Rules(int version) {
     }
 
     // Liquidation
+
+    public boolean firesStopsBeforeLiquidation() {
+        return version >= RulesVersion.V6;
+    }
 
     public boolean appliesHaircuts() {
         return version >= RulesVersion.V3;

@@ -29,6 +29,7 @@ import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,9 @@ final class AdmissionControl {
                         : CommandClass.NORMAL;
             case ReportPricesDecoder.TEMPLATE_ID ->
                 ScopesDecoder.oracle(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
-            case SetTradingStateDecoder.TEMPLATE_ID, SetRiskLimitsDecoder.TEMPLATE_ID ->
+            case SetTradingStateDecoder.TEMPLATE_ID,
+                    SetRiskLimitsDecoder.TEMPLATE_ID,
+                    UpdateRiskLimitsDecoder.TEMPLATE_ID ->
                 ScopesDecoder.risk(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
             case DeleteKeyDecoder.TEMPLATE_ID ->
                 ScopesDecoder.manage(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;

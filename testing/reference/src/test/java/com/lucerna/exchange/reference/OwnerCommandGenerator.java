@@ -75,7 +75,15 @@ final class OwnerCommandGenerator {
             case 2, 4, 5 -> drawTransfer(ownerId, accountId);
             case 3, 6 -> drawTransfer(accountId, drawId(accountIds, otherId));
             case 7 -> OwnerCommands.encodeDeleteKey(draws.pickOne(keyId, otherId));
-            case 8, 9, 10 ->
+            case 10 ->
+                OwnerCommands.encodeRiskUpdate(
+                        level,
+                        targetId,
+                        drawLimit(),
+                        drawLimit(),
+                        draws.drawChance(level == RiskLevel.OWNER ? 0.7 : 0.05),
+                        draws.drawInt(0, 7));
+            case 8, 9 ->
                 OwnerCommands.encodeRiskLimits(
                         level,
                         targetId,

@@ -20,6 +20,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OwnerReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
@@ -33,6 +34,7 @@ import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.OwnerCommands;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -209,9 +211,56 @@ final class OwnerScenarioTest extends ScenarioSupport {
                 .isEqualTo(ResultCode.POSITION_NOTIONAL_LIMIT);
         sendAsManager(encodeRiskLimits(RiskLevel.KEY, FIRST, convertToCash(300), 1, false));
         assertThat(placeOrder(FIRST, Side.SELL, 4, 101).code()).isEqualTo(ResultCode.ORDER_NOTIONAL_LIMIT);
-        assertThat(placeOrder(FIRST, Side.SELL, 3, 101).code())
+        assertThat(placeOrder(FIRST, Side.SELL, 3, 101, order -> order.timeInForce = TimeInForce.IOC)
+                        .code())
                 .as("an order that only closes")
                 .isEqualTo(ResultCode.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 30, 20, YES", "5, 10, 40, YES", "3, 10, 20, NO", "7, 10, 20, YES"})
+    void updateChangesOnlyTheNamedLimits(int keptBits, long maxOrder, long maxPosition, Flag preventsSelfTrades) {
+        sendAsManager(encodeRiskLimits(RiskLevel.OWNER, A, 10, 20, /* preventsSelfTrades= */ true));
+        sendAsManager(
+                OwnerCommands.encodeRiskUpdate(RiskLevel.OWNER, A, 30, 40, /* preventsSelfTrades= */ false, keptBits));
+        OwnerReplyDecoder.ControlsDecoder control = queryControls().next();
+        assertThat(control.maxOrderNotional()).isEqualTo(maxOrder);
+        assertThat(control.maxPositionNotional()).isEqualTo(maxPosition);
+        assertThat(control.preventsSelfTrades()).isEqualTo(preventsSelfTrades);
+    }
+
+    @Test
+    void listsTheControlsOfOverAThousandKeys() {
+        int keyCount = 1_100;
+        driver.administerExchange(IntStream.range(100, 100 + keyCount)
+                .mapToObj(keyId -> Commands.encodeIssueKey(keyId, A, READ_AND_TRADE_SCOPES))
+                .toArray(EncodedMessage[]::new));
+        assertThat(sendCommands(
+                        MANAGER_KEY, keyCount, index -> encodeRiskLimits(RiskLevel.KEY, 100 + index, 1, 0, false)))
+                .containsOnly(ResultCode.OK);
+        assertThat(queryControls().count()).isEqualTo(keyCount);
+    }
+
+    private OwnerReplyDecoder.ControlsDecoder queryControls() {
+        OwnerReplyDecoder owner =
+                executor.answerQuery(A, OwnerCommands.OWNER_QUERY).decodeAs(OwnerReplyDecoder.class);
+        owner.feeTiers().forEach(_ -> {});
+        owner.subAccounts().forEach(_ -> {});
+        owner.keys().forEach(_ -> {});
+        return owner.controls();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OWNER, 2", "ACCOUNT, " + FIRST, "KEY, " + FIRST})
+    void restingClosingOrderOpensNoPositionAboveTheLimit(RiskLevel level, int targetId) {
+        executeTrade(FIRST, B, 50, 100);
+        sendAsManager(encodeRiskLimits(level, targetId, 0, convertToCash(1_000), false));
+        assertThat(placeOrder(FIRST, Side.SELL, 50, 101).code()).isEqualTo(ResultCode.POSITION_NOTIONAL_LIMIT);
+        assertThat(placeOrder(FIRST, Side.SELL, 10, 101).code()).isEqualTo(ResultCode.OK);
+        placeOrder(B, Side.BUY, 50, 100);
+        placeOrder(FIRST, Side.SELL, 50, 100, order -> order.isReduceOnly = true);
+        placeOrder(B, Side.BUY, 100, 101);
+        assertThat(getPositionLots(FIRST)).isEqualTo(-10);
     }
 
     @ParameterizedTest

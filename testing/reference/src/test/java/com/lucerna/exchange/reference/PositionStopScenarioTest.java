@@ -41,6 +41,19 @@ final class PositionStopScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void aStopWithAFillStillClosesTheWholePosition() {
+        placeExit(TriggerKind.MARK_AT_OR_BELOW, 95, this::setClosePosition);
+        placeOrder(C, Side.BUY, 1, 95);
+        reportPrice(1, 95);
+        reportPrice(1, 100);
+        executeTrade(A, B, 25, 100);
+        assertThat(getPositionLots(A)).isEqualTo(34);
+        placeOrder(C, Side.BUY, 100, 94);
+        reportPrice(1, 94);
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    @Test
     void aTiedStopOutlastsAPartialCloseButNotAFlip() {
         placeExit(TriggerKind.MARK_AT_OR_BELOW, 95, order -> order.endsWithPosition = true);
         placeSellStop(A, 10, 95);

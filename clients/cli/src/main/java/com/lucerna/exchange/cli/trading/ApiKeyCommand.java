@@ -118,6 +118,11 @@ public final class ApiKeyCommand implements Subcommand {
     @Command(name = "list", description = "List the unrevoked keys that the owner has created.")
     static final class ListKeys extends OwnerCommand {
         @Override
+        boolean printsList() {
+            return true;
+        }
+
+        @Override
         int runOwnerCommand(ExchangeClient client, OwnerState owner) {
             var table = new TextTable("KEY", "ACCOUNT", "CREATOR_KEY", "SCOPES", "PUBLIC_KEY");
             for (OwnerState.Key key : owner.keys()) {

@@ -1,11 +1,13 @@
 package com.lucerna.exchange.cli.trading;
 
+import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.config.UserInputException;
 import java.util.Optional;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 
 /** A command about the sub-accounts, keys, risk controls or fee tier of the key's owner. */
 abstract class OwnerCommand extends TraderCommand {
@@ -16,14 +18,22 @@ abstract class OwnerCommand extends TraderCommand {
 
     @Override
     final int runCommand(ExchangeClient client) {
-        return runOwnerCommand(client, readOwner(client));
+        return runOwnerCommand(client, readOwner(client, printsList()));
     }
 
-    static OwnerState readOwner(ExchangeClient client) {
+    boolean printsList() {
+        return false;
+    }
+
+    static OwnerState readOwner(ExchangeClient client, boolean needsLists) {
         try {
-            return client.getOwner();
+            return client.read(needsLists ? AsyncSession::readOwnerLists : AsyncSession::readOwner);
         } catch (ExchangeException.QueryRejected rejection) {
-            throw new UserInputException("this command needs rules_version=5; see 'lucerna upgrade'", rejection);
+            throw new UserInputException(
+                    rejection.getCode() == ResultCode.NOT_PERMITTED
+                            ? "this command needs a key with the read scope"
+                            : "this command needs rules_version=5; see 'lucerna upgrade'",
+                    rejection);
         }
     }
 

@@ -10,7 +10,6 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import java.math.BigDecimal;
@@ -56,7 +55,7 @@ public final class RiskCommand implements Subcommand {
             }
             return account.matches("[0-9]{1,9}")
                     ? Integer.parseInt(account)
-                    : OwnerCommand.resolveAccount(OwnerCommand.readOwner(client), account);
+                    : OwnerCommand.resolveAccount(OwnerCommand.readOwner(client, /* needsLists= */ false), account);
         }
     }
 
@@ -110,32 +109,44 @@ public final class RiskCommand implements Subcommand {
 
         @Override
         int runOwnerCommand(ExchangeClient client, OwnerState owner) {
-            OwnerState.RiskControl control = owner.getControl(target.getLevel(), target.resolveId(client));
-            return reportResult(
-                    client.execute(new Commands()
+            RiskLevel level = target.getLevel();
+            int targetId = target.resolveId(client);
+            Long orderLimit = maxOrderNotional == null ? null : Decimals.toCashUnits(maxOrderNotional);
+            Long positionLimit = maxPositionNotional == null ? null : Decimals.toCashUnits(maxPositionNotional);
+            // A command that keeps nothing also works before a handoff to rules version 6.
+            Commands command = orderLimit != null
+                            && positionLimit != null
+                            && (preventsSelfTrades != null || level != RiskLevel.OWNER)
+                    ? new Commands()
                             .setRiskLimits(
-                                    control.level(),
-                                    control.targetId(),
-                                    maxOrderNotional == null
-                                            ? control.maxOrderNotional()
-                                            : Decimals.toCashUnits(maxOrderNotional),
-                                    maxPositionNotional == null
-                                            ? control.maxPositionNotional()
-                                            : Decimals.toCashUnits(maxPositionNotional),
-                                    Objects.requireNonNullElse(preventsSelfTrades, control.preventsSelfTrades()))),
-                    "set the limits");
+                                    level,
+                                    targetId,
+                                    orderLimit,
+                                    positionLimit,
+                                    Objects.requireNonNullElse(preventsSelfTrades, false))
+                    : new Commands().updateRiskLimits(level, targetId, orderLimit, positionLimit, preventsSelfTrades);
+            return reportResult(client.execute(command), "set the limits");
         }
 
         @Override
         String explainRejection(CommandResult result) {
-            return result.code() == ResultCode.INVALID_PARAMETER
-                    ? "; a limit must not be negative, and --prevent-self-trades excludes --account and --target-key"
-                    : super.explainRejection(result);
+            return switch (result.code()) {
+                case INVALID_PARAMETER ->
+                    "; a limit must not be negative, and --prevent-self-trades excludes --account and --target-key";
+                case MALFORMED ->
+                    "; before rules_version=6, pass both limits, and for the owner also --prevent-self-trades";
+                default -> super.explainRejection(result);
+            };
         }
     }
 
     @Command(name = "list", description = "List the states and limits that restrict anything.")
     static final class ListControls extends OwnerCommand {
+        @Override
+        boolean printsList() {
+            return true;
+        }
+
         @Override
         int runOwnerCommand(ExchangeClient client, OwnerState owner) {
             var table = new TextTable(

@@ -51,6 +51,11 @@ public final class SubAccountCommand implements Subcommand {
     @Command(name = "list", description = "List the sub-accounts.")
     static final class ListAccounts extends OwnerCommand {
         @Override
+        boolean printsList() {
+            return true;
+        }
+
+        @Override
         int runOwnerCommand(ExchangeClient client, OwnerState owner) {
             var table = new TextTable("ACCOUNT", "NAME", "CASH", "CREATED");
             owner.subAccounts()

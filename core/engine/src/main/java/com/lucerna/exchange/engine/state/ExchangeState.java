@@ -43,7 +43,8 @@ public final class ExchangeState implements Cloneable {
     public final Owners owners = new Owners(store, accounts, sessions);
     public final FeeTiers feeTiers = new FeeTiers(store, owners);
     public final QuoteGroups quoteGroups = new QuoteGroups(store);
-    public final OwnedOrders ownedOrders = new OwnedOrders(store, knownOrders, accounts, sessions, quoteGroups);
+    public final OwnedOrders ownedOrders =
+            new OwnedOrders(store, knownOrders, accounts, sessions, quoteGroups, this::recordMassCancel);
     public final StopSides stopSides = new StopSides(store, knownOrders);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
@@ -69,7 +70,8 @@ public final class ExchangeState implements Cloneable {
                 markets,
                 marginSums,
                 treeNodes,
-                global);
+                global,
+                this::recordMassCancel);
         positionSweeper = new PositionSweeper(accounts);
     }
 
@@ -176,6 +178,7 @@ public final class ExchangeState implements Cloneable {
             }
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
+            marginSettings.clearLaterFields(rulesVersion);
             sessions.results.clearLaterFields(new Rules(rulesVersion));
             if (rulesVersion < RulesVersion.V5) {
                 accounts.clearLaterFields();
@@ -188,6 +191,13 @@ public final class ExchangeState implements Cloneable {
             }
         }
         rules = new Rules(rulesVersion);
+    }
+
+    /** Called for each account whose orders end without an event. */
+    private void recordMassCancel(int accountId) {
+        if (rules.returnsOrderMargin()) {
+            marginSettings.recordChange(accountId);
+        }
     }
 
     private void clearDeferrals() {
@@ -278,6 +288,7 @@ public final class ExchangeState implements Cloneable {
                 + knownOrders.getLiveBytes()
                 + ownedOrders.getLiveBytes()
                 + stopSides.getLiveBytes()
+                + openOrders.untriggered.retryQueues.getLiveBytes()
                 + idempotency.getLiveBytes()
                 + owners.getLiveBytes()
                 + markets.getLiveBytes()

@@ -102,7 +102,11 @@ public final class GlobalRecord {
     /** Whether an order with stop flags or a callback has ever been accepted. Earlier rules cannot hold one. */
     public static final Field.Uint8 HAS_STOP_TERMS = LAYOUT.addUint8("hasStopTerms");
 
+    /** The holder whose deferred stop was retried last. */
+    public static final Field.Int32 RETRY_CURSOR = LAYOUT.addInt32("retryCursor");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V6, RETRY_CURSOR)
             .introduceFields(RulesVersion.V5, HAS_STOP_TERMS, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(
                     RulesVersion.V5,

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -30,13 +31,24 @@ public final class MarginSettingRecord {
     /** What the release of the isolated account's cash awaits before it is repeated. */
     public static final Field.Uint8 RELEASE_DEFERRAL = LAYOUT.addUint8("releaseDeferral");
 
+    /** The part of the top-ups that no opening fill has needed. It returns even if the position lacks its initial margin. */
+    public static final Field.Int64 ORDER_MARGIN = LAYOUT.addInt64("orderMargin");
+
     public static final int NOT_DEFERRED = 0;
     public static final int AWAITS_HOLD_END = 1;
     /** It awaits both the end of any gain hold and a live market whose mark is not outdated. */
     public static final int AWAITS_MARKET = 2;
 
-    public static final RecordCodec CODEC = new RecordCodec(
-            List.of(ISOLATED_ID, ACCOUNT_ID, MARKET_ID, LEVERAGE, ADDED_MARGIN, IS_ISOLATED, RELEASE_DEFERRAL));
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+                    ISOLATED_ID,
+                    ACCOUNT_ID,
+                    MARKET_ID,
+                    LEVERAGE,
+                    ADDED_MARGIN,
+                    IS_ISOLATED,
+                    RELEASE_DEFERRAL,
+                    ORDER_MARGIN))
+            .introduceFields(RulesVersion.V6, ORDER_MARGIN);
 
     private MarginSettingRecord() {}
 

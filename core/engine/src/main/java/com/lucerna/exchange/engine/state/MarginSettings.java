@@ -17,7 +17,7 @@ import com.lucerna.exchange.engine.memory.Table;
 public final class MarginSettings {
     public final Table table;
 
-    /** The isolated accounts that have had an order event or a fill since the last release. It is empty between commands. */
+    /** The isolated accounts that have had an order event, a fill, a top-up or a mass cancel since the last release. It is empty between commands. */
     public final IdSet changedIds;
 
     /** The isolated ids with a {@link MarginSettingRecord#RELEASE_DEFERRAL}. The key is (the awaited market's id or 0, isolated id). */
@@ -179,6 +179,40 @@ public final class MarginSettings {
         return MarginSettingRecord.RELEASE_DEFERRAL.get(setting) == MarginSettingRecord.AWAITS_MARKET
                 ? MarginSettingRecord.MARKET_ID.get(setting)
                 : 0;
+    }
+
+    public void setOrderMargin(long setting, long amount) {
+        table.prepareWrite(setting);
+        MarginSettingRecord.ORDER_MARGIN.set(setting, Math.clamp(amount, 0, EngineLimits.BALANCE_LIMIT));
+    }
+
+    /**
+     * Lowers an isolated account's {@link MarginSettingRecord#ORDER_MARGIN} to what its position does not need, by at most
+     * {@code maxDecrease}.
+     */
+    public void reduceOrderMargin(int isolatedId, Market market, long maxDecrease) {
+        long setting = getIsolatedSetting(isolatedId);
+        long orderMargin = MarginSettingRecord.ORDER_MARGIN.get(setting);
+        if (orderMargin == 0) {
+            return;
+        }
+        long position = accounts.getPosition(isolatedId, market.id);
+        int lots = PositionRecord.LOTS.get(position);
+        long cost = PositionRecord.COST.get(position);
+        long positionCash = Math.max(
+                computeInitialMargin(market, Math.abs(cost), MarginSettingRecord.LEVERAGE.get(setting))
+                        + MarginSettingRecord.ADDED_MARGIN.get(setting),
+                computeInitialMargin(position, market, Math.abs(lots), market.getMarkTicks())
+                        - (market.getNotional(lots, market.getMarkTicks()) - cost));
+        long surplus = AccountRecord.CASH.get(accounts.getAccount(isolatedId)) - positionCash;
+        setOrderMargin(setting, Math.clamp(surplus, orderMargin - maxDecrease, orderMargin));
+    }
+
+    void clearLaterFields(int rulesVersion) {
+        for (int index = 1; index < table.getIndexLimit(); index++) {
+            table.prepareWrite(table.getRecord(index));
+            MarginSettingRecord.CODEC.clearLaterFields(table.getRecord(index), rulesVersion);
+        }
     }
 
     /** Returns the cash of all isolated accounts of the holder. */

@@ -107,9 +107,8 @@ public final class MarketTriggers {
         return !index.isEmpty() && index.getFirstMajor() <= getReachedKey(slot);
     }
 
-    /** For an order that is no trailing stop before its activation. */
     boolean isFiringPriceReached(long extension) {
-        return computeFiringKey(extension) <= getReachedKey(getSlot(extension));
+        return canFire(extension) && computeFiringKey(extension) <= getReachedKey(getSlot(extension));
     }
 
     void addOrder(long extension, int orderIndex) {

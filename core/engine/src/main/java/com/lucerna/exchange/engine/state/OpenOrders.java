@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import java.util.function.IntConsumer;
 
 /**
  * Keeps everything that is derived from open orders consistent: the books, each position's lists and sums, the index of
@@ -45,7 +46,8 @@ public final class OpenOrders {
             Markets markets,
             MarginSums marginSums,
             Table treeNodes,
-            long global) {
+            long global,
+            IntConsumer cancelListener) {
         this.global = global;
         this.lastEvents = lastEvents;
         this.knownOrders = knownOrders;
@@ -67,7 +69,8 @@ public final class OpenOrders {
                 EngineLimits.MAX_OPEN_ORDERS);
         orderByExpiry = new SortedIndex(treeNodes);
         untriggered = new UntriggeredOrders(store, this, knownOrders, markets, treeNodes);
-        voided = new VoidedOrders(this, orders, ownedOrders, stopSides, accounts, marginSums, treeNodes, global);
+        voided = new VoidedOrders(
+                this, orders, ownedOrders, stopSides, accounts, marginSums, treeNodes, global, cancelListener);
     }
 
     public long getPosition(long order) {

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * The open orders that have an {@link OrderRecord#HAS_OWNER owner}: a quote group, a session, or both. An owner invalidates
@@ -14,7 +15,7 @@ import java.util.Arrays;
  * position until it is removed.
  */
 public final class OwnedOrders {
-    private static final int ORDER_ID_BITS = 50;
+    static final int ORDER_ID_BITS = 50;
 
     /** An order has up to two owners, each with an entry in three indexes. */
     private static final int MAX_NODE_COUNT = 6 * EngineLimits.MAX_OPEN_ORDERS;
@@ -23,6 +24,7 @@ public final class OwnedOrders {
     private final AccountState accounts;
     private final Sessions sessions;
     private final QuoteGroups groups;
+    private final IntConsumer cancelListener;
     private final Table nodes;
 
     /**
@@ -37,7 +39,14 @@ public final class OwnedOrders {
     /** The same entries, with the id of the holder in the upper half of the major part. */
     private final SortedIndex invalidatedSidesByAccount;
 
-    OwnedOrders(Store store, KnownOrders knownOrders, AccountState accounts, Sessions sessions, QuoteGroups groups) {
+    OwnedOrders(
+            Store store,
+            KnownOrders knownOrders,
+            AccountState accounts,
+            Sessions sessions,
+            QuoteGroups groups,
+            IntConsumer cancelListener) {
+        this.cancelListener = cancelListener;
         this.accounts = accounts;
         this.knownOrders = knownOrders;
         this.sessions = sessions;
@@ -277,6 +286,7 @@ public final class OwnedOrders {
                     order != NO_RECORD;
                     order = findFirstOrder(orders, owner, getSideKey(order) + 1)) {
                 refreshSide(owner, accountId, getSideKey(order));
+                cancelListener.accept(OrderRecord.ACCOUNT_ID.get(order));
             }
         }
     }

@@ -18,6 +18,9 @@ public final class UntriggeredOrders {
     /** The key is (retry round, order id). Workers change it under its monitor, and never read it. */
     private final SortedIndex deferredTriggers;
 
+    /** The same orders, under the same monitor. */
+    final RetryQueues retryQueues;
+
     /** The untriggered orders that have fills. No order is filled while it is untriggered. */
     private final Counter untriggeredRemainderCount;
 
@@ -28,6 +31,7 @@ public final class UntriggeredOrders {
         orders = knownOrders.table;
         untriggeredRemainderCount = new Counter(store);
         deferredTriggers = new SortedIndex(treeNodes);
+        retryQueues = new RetryQueues(store, knownOrders);
         tiedOrders = new TiedOrders(orders, treeNodes);
     }
 
@@ -61,6 +65,11 @@ public final class UntriggeredOrders {
         return deferredTriggers.isEmpty() || deferredTriggers.getFirstMajor() > maxRound
                 ? NO_RECORD
                 : orders.getRecord(deferredTriggers.getFirstValue());
+    }
+
+    /** See {@link RetryQueues#findOrderAfterHolder}. */
+    public long findRetryAfterHolder(int holderId, long maxRound) {
+        return retryQueues.findOrderAfterHolder(holderId, maxRound);
     }
 
     public boolean isTriggerReached(long order, Market market) {
@@ -99,6 +108,7 @@ public final class UntriggeredOrders {
         } else {
             synchronized (deferredTriggers) {
                 deferredTriggers.addEntry(getRetryRound(order), orderId, orders.getIndex(order));
+                retryQueues.addOrder(order);
             }
             market.deferredOrderCount++;
         }
@@ -116,6 +126,7 @@ public final class UntriggeredOrders {
         } else {
             synchronized (deferredTriggers) {
                 deferredTriggers.removeEntry(getRetryRound(order), orderId);
+                retryQueues.removeOrder(order);
             }
             market.deferredOrderCount--;
         }

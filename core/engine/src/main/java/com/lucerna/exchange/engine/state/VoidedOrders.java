@@ -6,6 +6,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import java.util.function.IntConsumer;
 
 /** Voids the orders of a position's side for a mass cancel, and decides in which order they and the invalidated ones are removed. */
 public final class VoidedOrders {
@@ -15,6 +16,7 @@ public final class VoidedOrders {
     private final StopSides stopSides;
     private final AccountState accounts;
     private final MarginSums marginSums;
+    private final IntConsumer cancelListener;
     private final long global;
     private final long ordersAddress;
 
@@ -31,7 +33,9 @@ public final class VoidedOrders {
             AccountState accounts,
             MarginSums marginSums,
             Table treeNodes,
-            long global) {
+            long global,
+            IntConsumer cancelListener) {
+        this.cancelListener = cancelListener;
         this.openOrders = openOrders;
         this.orders = orders;
         this.ownedOrders = ownedOrders;
@@ -95,6 +99,7 @@ public final class VoidedOrders {
             }
         }
         marginSums.updateExposure(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)), position);
+        cancelListener.accept(PositionRecord.ACCOUNT_ID.get(position));
         return oldCount - keptCount;
     }
 

@@ -80,6 +80,7 @@ public final class BatchExecutor {
                 context.margin,
                 context.ledger,
                 context.remover,
+                triggers,
                 new Liquidator(state, context.margin, context.ledger, context.matcher, context.remover, context.events),
                 context.hold,
                 modes);
@@ -157,6 +158,7 @@ public final class BatchExecutor {
 
         funding.applyScheduledFunding();
         massCancels.fireDueTimers();
+        context.isolatedMargin.releaseChangedAccounts();
     }
 
     /** Runs the steps after the inputs. No command of a parallel window may give work to one that emits or changes an account. */
@@ -233,6 +235,7 @@ public final class BatchExecutor {
             long windowEnd = context.prefetcher.prefetchInputs(message, endMessage);
             for (; message < windowEnd; message = WireFields.getNextMessage(message)) {
                 executeInput(message);
+                context.isolatedMargin.releaseChangedAccounts();
             }
         }
     }

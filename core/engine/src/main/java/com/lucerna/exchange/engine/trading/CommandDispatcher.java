@@ -48,6 +48,7 @@ import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.util.Arrays;
@@ -241,7 +242,9 @@ final class CommandDispatcher {
             case WithdrawDecoder.TEMPLATE_ID, WithdrawOnceDecoder.TEMPLATE_ID -> KeyRecord.WITHDRAW_SCOPE;
             case ReportPricesDecoder.TEMPLATE_ID -> KeyRecord.ORACLE_SCOPE;
             case AdministerDecoder.TEMPLATE_ID -> KeyRecord.ADMIN_SCOPE;
-            case SetTradingStateDecoder.TEMPLATE_ID, SetRiskLimitsDecoder.TEMPLATE_ID -> KeyRecord.RISK_SCOPE;
+            case SetTradingStateDecoder.TEMPLATE_ID,
+                    SetRiskLimitsDecoder.TEMPLATE_ID,
+                    UpdateRiskLimitsDecoder.TEMPLATE_ID -> KeyRecord.RISK_SCOPE;
             case CreateSubAccountDecoder.TEMPLATE_ID,
                     CreateKeyDecoder.TEMPLATE_ID,
                     DeleteKeyDecoder.TEMPLATE_ID,

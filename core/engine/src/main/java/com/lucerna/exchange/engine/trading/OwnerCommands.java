@@ -34,10 +34,12 @@ import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The commands with which an owner manages its sub-accounts, keys and risk controls. */
 final class OwnerCommands {
@@ -96,8 +98,9 @@ final class OwnerCommands {
                 case TransferDecoder.TEMPLATE_ID -> transferCash(ownerId, message);
                 case SetTradingStateDecoder.TEMPLATE_ID ->
                     setTradingState(ownerId, input.wrapDecoder(new SetTradingStateDecoder(), message));
-                case SetRiskLimitsDecoder.TEMPLATE_ID ->
-                    setRiskLimits(ownerId, input.wrapDecoder(new SetRiskLimitsDecoder(), message));
+                case SetRiskLimitsDecoder.TEMPLATE_ID -> setRiskLimits(ownerId, message, /* update= */ null);
+                case UpdateRiskLimitsDecoder.TEMPLATE_ID ->
+                    setRiskLimits(ownerId, message, input.wrapDecoder(new UpdateRiskLimitsDecoder(), message));
                 default -> ResultCode.MALFORMED;
             };
         } catch (InvalidParameterException exception) {
@@ -229,7 +232,9 @@ final class OwnerCommands {
         return orderCount;
     }
 
-    private ResultCode setRiskLimits(int ownerId, SetRiskLimitsDecoder command) {
+    /** An {@code UpdateRiskLimits} starts with the fields of {@code SetRiskLimits}. */
+    private ResultCode setRiskLimits(int ownerId, long message, @Nullable UpdateRiskLimitsDecoder update) {
+        SetRiskLimitsDecoder command = input.wrapDecoder(new SetRiskLimitsDecoder(), message);
         ResultCode code = checkTarget(ownerId, command.level(), command.targetId());
         if (code != ResultCode.OK) {
             return code;
@@ -240,9 +245,15 @@ final class OwnerCommands {
                 SetRiskLimitsDecoder.preventsSelfTradesId(),
                 command.preventsSelfTrades() == Flag.NO || command.level() == RiskLevel.OWNER);
         long control = owners.claimControl(command.level(), command.targetId());
-        RiskControlRecord.MAX_ORDER_NOTIONAL.set(control, command.maxOrderNotional());
-        RiskControlRecord.MAX_POSITION_NOTIONAL.set(control, command.maxPositionNotional());
-        RiskControlRecord.PREVENTS_SELF_TRADES.set(control, command.preventsSelfTradesRaw());
+        if (update == null || update.keepsMaxOrderNotional() == Flag.NO) {
+            RiskControlRecord.MAX_ORDER_NOTIONAL.set(control, command.maxOrderNotional());
+        }
+        if (update == null || update.keepsMaxPositionNotional() == Flag.NO) {
+            RiskControlRecord.MAX_POSITION_NOTIONAL.set(control, command.maxPositionNotional());
+        }
+        if (update == null || update.keepsPreventsSelfTrades() == Flag.NO) {
+            RiskControlRecord.PREVENTS_SELF_TRADES.set(control, command.preventsSelfTradesRaw());
+        }
         owners.releaseControl(control);
         return ResultCode.OK;
     }

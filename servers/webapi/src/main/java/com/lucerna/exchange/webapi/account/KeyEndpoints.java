@@ -24,7 +24,7 @@ public final class KeyEndpoints {
     public static CompletableFuture<JsonNode> listKeys(WebAccount account, Parameters parameters) {
         parameters.checkNames(Set.of());
         return account.session
-                .readOwner()
+                .readOwnerLists()
                 .thenApply(owner -> Json.createArray(owner.keys().stream()
                         .map(key -> Json.createObject()
                                 .put("keyId", key.keyId())

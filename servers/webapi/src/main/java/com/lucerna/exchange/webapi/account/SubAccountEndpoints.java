@@ -42,7 +42,7 @@ public final class SubAccountEndpoints {
         long pageSize = parameters.getLimit(MAX_PAGE_SIZE, MAX_PAGE_SIZE);
         long pageIndex = Math.clamp(parameters.getLong("page", 1), 1, Integer.MAX_VALUE) - 1L;
         return account.session
-                .readOwner()
+                .readOwnerLists()
                 .thenApply(owner -> Json.createObject()
                         .set(
                                 "subAccounts",

@@ -19,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.SetRiskLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateEncoder;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferEncoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsEncoder;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 
@@ -104,6 +105,26 @@ public final class OwnerCommands {
                         .maxOrderNotional(maxOrderNotional)
                         .maxPositionNotional(maxPositionNotional)
                         .preventsSelfTrades(Inputs.convertToFlag(preventsSelfTrades)));
+    }
+
+    /** Bits 0 to 2 of {@code keptBits} keep the three settings, in the order of the parameters. */
+    public static EncodedMessage encodeRiskUpdate(
+            RiskLevel level,
+            int targetId,
+            long maxOrderNotional,
+            long maxPositionNotional,
+            boolean preventsSelfTrades,
+            int keptBits) {
+        return encodeMessage(
+                new UpdateRiskLimitsEncoder(),
+                command -> command.level(level)
+                        .targetId(targetId)
+                        .maxOrderNotional(maxOrderNotional)
+                        .maxPositionNotional(maxPositionNotional)
+                        .preventsSelfTrades(Inputs.convertToFlag(preventsSelfTrades))
+                        .keepsMaxOrderNotional(Inputs.convertToFlag((keptBits & 1) != 0))
+                        .keepsMaxPositionNotional(Inputs.convertToFlag((keptBits & 2) != 0))
+                        .keepsPreventsSelfTrades(Inputs.convertToFlag((keptBits & 4) != 0)));
     }
 
     public static EncodedMessage encodeSetFeeTier(int feeTier, int makerFeePpm, int takerFeePpm) {

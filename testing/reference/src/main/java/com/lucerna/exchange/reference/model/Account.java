@@ -44,6 +44,9 @@ final class Account {
     /** Whether it has had an order event or a fill since the last release of isolated cash. */
     boolean hasChanged;
 
+    /** Whether an order of it has been voided or invalidated since the last release of isolated cash. */
+    boolean hasMassCancel;
+
     Account(int id) {
         this(id, null);
     }

@@ -152,6 +152,7 @@ final class Ledger {
         settleFunding(account, position);
         long previousLots = position.lots;
         Side previousSide = position.getSide();
+        boolean isOpening = fill.lots() > position.getReducibleLots(fill.side());
         long realizedPnl = position.applyFill(fill.side(), fill.priceTicks(), fill.lots());
         if (Long.signum(position.lots) != Long.signum(previousLots)) {
             fill.market().getDeleverageQueue(previousSide).remove(account.id);
@@ -159,6 +160,9 @@ final class Ledger {
         state.nonzeroPositionCount += (position.lots == 0 ? 0 : 1) - (previousLots == 0 ? 0 : 1);
         state.solvency.recordFill(fill);
         account.addCashKeepingScanLevel(realizedPnl - fill.fee());
+        if (isOpening && account.isIsolated()) {
+            account.findSetting(fill.market()).orElseThrow().reduceOrderMargin(Long.MAX_VALUE);
+        }
         ScanLevels.recordFill(account);
         (fill.kind() == FillKind.LIQUIDATION ? state.fund : state.feeAccount).addCash(fill.fee());
         events.emitFillEvent(fill, realizedPnl);

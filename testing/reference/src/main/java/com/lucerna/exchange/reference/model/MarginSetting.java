@@ -12,12 +12,23 @@ final class MarginSetting {
     int leverage;
     MarginMode mode = MarginMode.CROSS;
     long addedMargin;
+    long orderMargin;
     boolean isReleaseDeferred;
     boolean awaitsMarket;
 
     MarginSetting(Market market, Account isolated) {
         this.market = market;
         this.isolated = isolated;
+    }
+
+    /** Lowers {@link #orderMargin} to the cash that the position does not need, by at most {@code maxDecrease}. */
+    void reduceOrderMargin(long maxDecrease) {
+        Position position = isolated.getPosition(market);
+        long profit = market.computeNotional(market.markTicks, position.lots) - position.cost;
+        long surplus = Math.min(
+                isolated.cash - addedMargin - computeInitialMargin(market, Math.abs(position.cost), leverage),
+                isolated.cash + profit - computeInitialMargin(market, position.computeNotional(), leverage));
+        orderMargin = Math.max(0, Math.clamp(surplus, orderMargin - maxDecrease, orderMargin));
     }
 
     static long computeInitialMargin(Market market, long notional, int leverage) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarginReason;
@@ -11,6 +12,8 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The commands of leverage and isolated margin, and the automatic moves of isolated cash. */
@@ -112,6 +115,7 @@ final class Margins {
         }
         addMargin(setting, amount);
         ledger.moveMargin(setting, MarginReason.REQUESTED, amount);
+        setting.reduceOrderMargin(Math.max(0, -amount));
         return Outcome.createFromCode(ResultCode.OK, setting.isolated.cash);
     }
 
@@ -119,24 +123,30 @@ final class Margins {
         setting.addedMargin = Math.clamp(setting.addedMargin + amount, 0, ExchangeState.BALANCE_LIMIT);
     }
 
-    /** Runs the checks of an order that will have {@code lots} left at {@code priceTicks}, with the cash that its holder moves if they pass. */
-    void runWithTopUp(Order order, long priceTicks, long lots, Runnable checks) {
+    /** Runs the checks of an order that will have {@code lots} left at {@code priceTicks}, with the cash that its holder moves if they return true. */
+    void runWithTopUp(Order order, long priceTicks, long lots, BooleanSupplier checks) {
         long amount = order.account.isIsolated() && !order.isReduceOnly ? computeTopUp(order, priceTicks, lots) : 0;
         order.account.cash += amount;
+        boolean isUsed;
         try {
-            checks.run();
+            isUsed = checks.getAsBoolean();
         } finally {
             order.account.cash -= amount;
         }
-        if (amount > 0) {
-            ledger.moveMargin(order.account.findSetting(order.market).orElseThrow(), MarginReason.AUTOMATIC, amount);
+        if (amount > 0 && isUsed) {
+            MarginSetting setting = order.account.findSetting(order.market).orElseThrow();
+            ledger.moveMargin(setting, MarginReason.AUTOMATIC, amount);
+            if (state.hasRules(RulesVersion.V6)) {
+                setting.orderMargin = Math.min(ExchangeState.BALANCE_LIMIT, setting.orderMargin + amount);
+                order.account.hasChanged = true;
+            }
         }
     }
 
     private long computeTopUp(Order order, long priceTicks, long lots) {
         Account account = order.account;
         MarginSetting setting = account.findSetting(order.market).orElseThrow();
-        List<OpenLots> orders = new ArrayList<>(listOpenLots(setting, order.id));
+        List<OpenLots> orders = new ArrayList<>(listOpenLots(setting, other -> other.id == order.id));
         orders.add(new OpenLots(order.side, priceTicks, lots));
         if (account.computeEquity() < account.computeMaintenanceMargin()
                 || computeExposureLots(setting, orders, order.side) <= 0) {
@@ -152,9 +162,13 @@ final class Margins {
     }
 
     void releaseChangedAccounts() {
-        state.marginSettings.stream()
-                .filter(setting -> setting.isolated.hasChanged)
-                .forEach(this::releaseCash);
+        for (MarginSetting setting : state.marginSettings) {
+            Account account = setting.isolated;
+            if (account.hasChanged || (account.hasMassCancel && state.hasRules(RulesVersion.V6))) {
+                releaseCash(setting);
+            }
+            account.hasMassCancel = false;
+        }
     }
 
     void releaseDueAccounts() {
@@ -177,23 +191,44 @@ final class Margins {
         Account account = setting.isolated;
         account.hasChanged = false;
         setting.addedMargin = account.getNonzeroPositions().isEmpty() ? 0 : setting.addedMargin;
-        List<OpenLots> orders = listOpenLots(setting, 0);
-        long freeEquity = account.computeEquity()
-                - state.solvency.computeHeldGain(account)
-                - Math.max(computeRequiredEquity(setting, orders), account.computeCollateral(state.steadyMs));
-        long freeCash = account.cash - account.computeOwedFunding() - computeRequiredCash(setting, orders);
-        long amount = ledger.limitTransfer(account, account.getHolder(), Math.min(freeCash, freeEquity));
+        List<OpenLots> orders =
+                listOpenLots(setting, order -> order.isInvalidated() && state.hasRules(RulesVersion.V6));
+        long freeCash =
+                computeFreeCash(account, computeRequiredEquity(setting, orders), computeRequiredCash(setting, orders));
+        long openingLots = orders.stream()
+                .mapToLong(order -> computeExposureLots(setting, orders, order.side()))
+                .reduce(0, Math::max);
+        long openingMargin = MarginSetting.computeInitialMargin(
+                setting.market,
+                setting.market.computeNotional(setting.market.markTicks, openingLots),
+                setting.leverage);
+        long freeOrderMargin = computeFreeCash(
+                account,
+                sumFillCosts(setting.market, orders) + Math.max(openingMargin, account.computeMaintenanceMargin()),
+                openingLots > 0 ? computeRequiredCash(setting, orders) : 0);
+        long amount = ledger.limitTransfer(
+                account, account.getHolder(), Math.max(freeCash, Math.min(setting.orderMargin, freeOrderMargin)));
         if (amount > 0) {
             ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
         }
         setting.awaitsMarket = !account.getNonzeroPositions().isEmpty() && !hasCurrentMark(setting.market);
         setting.isReleaseDeferred = (state.solvency.isHolding || setting.awaitsMarket) && account.cash > 0;
+        setting.reduceOrderMargin(amount);
+        setting.orderMargin = openingLots > 0 || setting.isReleaseDeferred ? setting.orderMargin : 0;
     }
 
-    private static List<OpenLots> listOpenLots(MarginSetting setting, long omittedOrderId) {
+    private long computeFreeCash(Account account, long minEquity, long minCash) {
+        return Math.min(
+                account.cash - account.computeOwedFunding() - minCash,
+                account.computeEquity()
+                        - state.solvency.computeHeldGain(account)
+                        - Math.max(minEquity, account.computeCollateral(state.steadyMs)));
+    }
+
+    private static List<OpenLots> listOpenLots(MarginSetting setting, Predicate<Order> isOmitted) {
         return setting.isolated
                 .findRestingOrders(setting.market)
-                .filter(order -> !order.isReduceOnly && order.id != omittedOrderId)
+                .filter(order -> !order.isReduceOnly && !isOmitted.test(order))
                 .map(order -> new OpenLots(order.side, order.priceTicks, order.getRemainingLots()))
                 .toList();
     }

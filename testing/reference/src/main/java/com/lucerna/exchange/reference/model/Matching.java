@@ -60,7 +60,7 @@ final class Matching {
         OrderReason stopReason = null;
         int stepCount = 0;
         int lapsedCount = 0;
-        int stepLimit = computeStepLimit(order.account);
+        int stepLimit = computeStepLimit(order);
         while (stopReason == null && order.getRemainingLots() > 0) {
             Optional<Order> reachedOrder =
                     order.market.findReachedOrders(order.side, order.priceTicks).findFirst();
@@ -201,9 +201,10 @@ final class Matching {
                 || registry.findLapseReason(maker).isEmpty();
     }
 
-    private int computeStepLimit(Account account) {
-        boolean hasBudget = state.chargedSteps.getOrDefault(account.id, 0) < ACCOUNT_STEPS
-                && state.chargedSteps.values().stream().reduce(0, Integer::sum) < BATCH_STEPS;
+    private int computeStepLimit(Order order) {
+        int batchSteps = order.isReduceOnly && state.hasRules(RulesVersion.V6) ? 131_072 : BATCH_STEPS;
+        boolean hasBudget = state.chargedSteps.getOrDefault(order.account.id, 0) < ACCOUNT_STEPS
+                && state.chargedSteps.values().stream().reduce(0, Integer::sum) < batchSteps;
         return hasBudget ? MAX_STEPS : FREE_STEPS;
     }
 
@@ -234,7 +235,7 @@ final class Matching {
         state.workCount = (int) order.market
                 .findReachedOrders(order.side, priceTicks)
                 .filter(this::isStep)
-                .limit(computeStepLimit(order.account))
+                .limit(computeStepLimit(order))
                 .count();
         chargeSteps(order.account, state.workCount);
         return false;
@@ -281,7 +282,7 @@ final class Matching {
                         ? Step.createRemoval(OrderReason.QUOTE_PROTECTION)
                         : planStep(order, takerCopy, remainingLots, maker, makerCopy, makerLots);
                 OrderReason stopReason =
-                        ++stepCount > computeStepLimit(order.account) ? OrderReason.MATCH_LIMIT : step.stopReason();
+                        ++stepCount > computeStepLimit(order) ? OrderReason.MATCH_LIMIT : step.stopReason();
                 if (stopReason != null) {
                     return new DryRun(quantityLots - remainingLots, stepCount, stopReason);
                 }

@@ -72,6 +72,7 @@ import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -158,6 +159,9 @@ final class MessageValidator {
                 || decoder instanceof TimedShardLostInputDecoder
                 || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();
+        }
+        if (decoder instanceof UpdateRiskLimitsDecoder) {
+            return version < 5 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof UpdateListenKeyDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();
@@ -272,6 +276,13 @@ final class MessageValidator {
                 areDefined(command.level().value(), command.state().value());
             case SetRiskLimitsDecoder command ->
                 areDefined(command.level().value(), command.preventsSelfTrades().value());
+            case UpdateRiskLimitsDecoder command ->
+                areDefined(
+                        command.level().value(),
+                        command.preventsSelfTrades().value(),
+                        command.keepsMaxOrderNotional().value(),
+                        command.keepsMaxPositionNotional().value(),
+                        command.keepsPreventsSelfTrades().value());
             case SubAccountLoginInputDecoder input ->
                 areDefined(input.cancelOnDisconnect().value());
             case SetMarketModeDecoder command ->

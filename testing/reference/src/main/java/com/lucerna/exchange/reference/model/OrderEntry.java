@@ -18,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,9 @@ final class OrderEntry {
     private final Matching matching;
     private final IdempotencyEntries idempotency;
     private final Margins margins;
+
+    /** The holder whose stop was retried last. */
+    int retryCursor;
 
     OrderEntry(
             ExchangeState state,
@@ -222,8 +226,10 @@ final class OrderEntry {
         Market market = order.market;
         long priceTicks =
                 order.isMarket ? market.computeEdgePrice(order.side, market.parameters.priceBandPpm) : order.priceTicks;
-        long quantityLots = order.quantityLots == 0
-                ? order.account.getPosition(market).getReducibleLots(order.side)
+        long quantityLots = order.closesPosition && (order.filledLots == 0 || state.hasRules(RulesVersion.V6))
+                ? Math.min(
+                        order.account.getPosition(market).getReducibleLots(order.side),
+                        Integer.MAX_VALUE - order.filledLots)
                 : order.getRemainingLots();
         state.ownership.checkOrder(order, order.keyId, quantityLots, quantityLots);
         checkPriceBand(order, priceTicks);
@@ -240,7 +246,13 @@ final class OrderEntry {
                     ResultCode.LIMIT_EXCEEDED);
         }
         long lots = quantityLots;
-        margins.runWithTopUp(order, priceTicks, lots, () -> admitFundedOrder(order, priceTicks, lots));
+        margins.runWithTopUp(order, priceTicks, lots, () -> {
+            admitFundedOrder(order, priceTicks, lots);
+            return order.canRest()
+                    || !order.account.isIsolated()
+                    || !state.hasRules(RulesVersion.V6)
+                    || matching.simulateOrder(order, priceTicks, lots).filledLots() > 0;
+        });
     }
 
     private void admitFundedOrder(Order order, long priceTicks, long quantityLots) {
@@ -395,6 +407,7 @@ final class OrderEntry {
             margins.runWithTopUp(order, priceTicks, lots, () -> {
                 checkAddedRisk(order, priceTicks, lots - order.getRemainingLots());
                 checkFills(order, priceTicks, lots);
+                return true;
             });
             long listedPriceTicks = order.priceTicks;
             market.getBook(order.side).remove(order);
@@ -475,15 +488,51 @@ final class OrderEntry {
             state.triggerCursor = state.hasRules(RulesVersion.V3) ? order.market.id : 0;
             budget -= TRIGGER_COST + STEP_COST * fireTrigger(order);
         }
-        for (Order order : findRetries()) {
-            if (budget > 0 && order.isOpen()) {
-                order.isDeferred = false;
-                if (!state.hasRules(RulesVersion.V5)) {
-                    renewVersion4Deferral(order);
+        budget = state.hasRules(RulesVersion.V6) ? TRIGGER_BUDGET : budget;
+        for (List<Order> retries = findRetries(); budget > 0 && !retries.isEmpty(); retries = findRetries()) {
+            Order order = retries.getFirst();
+            if (state.hasRules(RulesVersion.V6)) {
+                order = Collections.min(
+                        retries,
+                        Comparator.comparingInt(retry ->
+                                Math.floorMod(retry.account.getHolder().id - retryCursor - 1, Integer.MAX_VALUE)));
+                retryCursor = order.account.getHolder().id;
+            }
+            budget -= retryOrder(order);
+        }
+    }
+
+    /** Fires the stops that must precede the account's liquidation, and returns their cost. */
+    int fireReducingStops(Account account) {
+        int cost = 0;
+        int firedCount = 0;
+        for (Position position : account.getNonzeroPositions()) {
+            List<Order> stops = account.openOrders.values().stream()
+                    .filter(order -> order.market.id == position.market.id && order.status == OrderStatus.UNTRIGGERED)
+                    .toList();
+            cost += stops.size() / 16;
+            Side side = Arithmetic.getOpposite(position.getSide());
+            for (Order stop : stops) {
+                if (firedCount < 256
+                        && stop.side == side
+                        && position.getReducibleLots(side) > 0
+                        && isDue(stop)
+                        && registry.findLapseReason(stop).isEmpty()) {
+                    firedCount++;
+                    cost += retryOrder(stop);
                 }
-                budget -= TRIGGER_COST + (isDue(order) ? STEP_COST * fireTrigger(order) : 0);
             }
         }
+        return cost;
+    }
+
+    /** Returns the cost. */
+    private int retryOrder(Order order) {
+        order.isDeferred = false;
+        if (!state.hasRules(RulesVersion.V5)) {
+            renewVersion4Deferral(order);
+        }
+        return TRIGGER_COST + (isDue(order) ? STEP_COST * fireTrigger(order) : 0);
     }
 
     private void renewVersion4Deferral(Order order) {

@@ -109,6 +109,7 @@ final class OrderRegistry {
                 .toList();
         for (Order order : orders) {
             order.isVoided = true;
+            account.hasMassCancel = true;
             account.getPosition(order.market)
                     .sparedOrderIds
                     .merge(order.side, sparesStops ? state.lastOrderId : 0, Math::max);

@@ -96,7 +96,7 @@ final class OwnerReplies {
                 .filter(target ->
                         ownership.getOwnerId(ownership.listAccounts(target).getFirst().id) == ownerId)
                 .sorted(Comparator.comparing(Ownership.Target::level).thenComparingInt(Ownership.Target::id))
-                .limit(1_024)
+                .limit(16_384)
                 .filter(target -> !Collections.disjoint(ownership.listAccounts(target), visibleAccounts))
                 .toList();
         var rows = reply.controlsCount(targets.size());

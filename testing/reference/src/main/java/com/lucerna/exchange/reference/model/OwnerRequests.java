@@ -4,6 +4,7 @@ import static com.lucerna.exchange.reference.model.Rejection.checkField;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AdjustMarginDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.nio.charset.StandardCharsets;
@@ -218,5 +220,23 @@ final class OwnerRequests {
                 new Ownership.NotionalLimits(
                         command.maxOrderNotional(), command.maxPositionNotional(), command.preventsSelfTrades()));
         return Outcome.createFromCode(ResultCode.OK, 0);
+    }
+
+    Outcome updateRiskLimits(ExchangeState.Key sender, UpdateRiskLimitsDecoder command, EncodedMessage message) {
+        Ownership.Target target = selectTarget(sender, command.level(), command.targetId());
+        Ownership.NotionalLimits old = ownership.getLimits(target);
+        Outcome outcome =
+                setRiskLimits(sender, Messages.wrapDecoder(new SetRiskLimitsDecoder(), message.getBuffer(), 0));
+        ownership.limits.put(
+                target,
+                new Ownership.NotionalLimits(
+                        command.keepsMaxOrderNotional() == Flag.YES ? old.maxOrder() : command.maxOrderNotional(),
+                        command.keepsMaxPositionNotional() == Flag.YES
+                                ? old.maxPosition()
+                                : command.maxPositionNotional(),
+                        command.keepsPreventsSelfTrades() == Flag.YES
+                                ? old.preventsSelfTrades()
+                                : command.preventsSelfTrades()));
+        return outcome;
     }
 }

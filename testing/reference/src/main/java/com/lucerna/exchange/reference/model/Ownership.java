@@ -4,6 +4,7 @@ import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 import static com.lucerna.exchange.reference.model.Rejection.checkField;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -119,7 +120,8 @@ final class Ownership {
         var owner = new Target(RiskLevel.OWNER, getOwnerId(order.account.id));
         boolean addsExposure = !order.isReduceOnly
                 && addedLots > 0
-                && order.account.computeExposureLots(market, order.side) + addedLots > 0;
+                && (order.account.computeExposureLots(market, order.side) + addedLots > 0
+                        || (order.canRest() && state.hasRules(RulesVersion.V6)));
         long accountLots = addsExposure ? sumGrossLots(List.of(order.account), order) + addedLots : 0;
         boolean sharesSide = sumGrossLots(listAccounts(owner), order) > sumGrossLots(List.of(order.account), order);
         boolean addsRestingLots = !order.isReduceOnly && addedLots > 0 && order.canRest();

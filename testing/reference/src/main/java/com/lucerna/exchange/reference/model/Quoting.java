@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -88,7 +89,7 @@ final class Quoting {
         List<Order> quotes = account.findRestingOrders(market)
                 .filter(order -> group.equals(order.quoteGroup) && !order.isVoided && !order.isInvalidatedByGroup)
                 .toList();
-        if (quotes.size() - levels.size() > 16) {
+        if (quotes.size() - levels.size() > 16 && !state.hasRules(RulesVersion.V6)) {
             require(state.quoteRemovalCount < 32_768, ResultCode.LIMIT_EXCEEDED);
             state.quoteRemovalCount += quotes.size() - levels.size();
         }

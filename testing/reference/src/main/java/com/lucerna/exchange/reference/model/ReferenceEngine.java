@@ -55,6 +55,7 @@ import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TransferDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
@@ -82,8 +83,8 @@ public final class ReferenceEngine implements BatchExecutor {
     private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching, idempotency, margins);
     private final Quoting quoting = new Quoting(state, registry, matching);
     private final Pricing pricing = new Pricing(state, events);
-    private final RiskScan riskScan =
-            new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching), pricing);
+    private final RiskScan riskScan = new RiskScan(
+            state, registry, ledger, new Liquidation(state, events, registry, ledger, matching), pricing, orderEntry);
     private final Clocks clocks = new Clocks(state);
     private final Timers timers = new Timers(state, registry);
     private final Sessions sessions = new Sessions(state, events);
@@ -109,6 +110,7 @@ public final class ReferenceEngine implements BatchExecutor {
         clocks.advanceClocks(timeMs, messages);
         pricing.applyScheduledFunding();
         timers.fireTimers();
+        margins.releaseChangedAccounts();
         executeInputs(messages);
         state.hasMemoryPressure = false;
         registry.removeLapsedOrders(inputs.length);
@@ -159,6 +161,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 case OwnerDepositInputDecoder input -> signedRequests.creditDeposit(input, message);
                 case null, default -> {}
             }
+            margins.releaseChangedAccounts();
             clocks.observeInput(decoder);
             ledger.checkInvariants();
         }
@@ -221,6 +224,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 case TransferDecoder command -> ownerRequests.transferCash(key, command, message);
                 case SetTradingStateDecoder command -> ownerRequests.setTradingState(key, command);
                 case SetRiskLimitsDecoder command -> ownerRequests.setRiskLimits(key, command);
+                case UpdateRiskLimitsDecoder command -> ownerRequests.updateRiskLimits(key, command, message);
                 case UpdateListenKeyDecoder command -> {
                     require(ScopesDecoder.read(key.scopes()), ResultCode.NOT_PERMITTED);
                     yield sessions.listenKeys.updateListenKey(session, command.action());
@@ -318,6 +322,10 @@ public final class ReferenceEngine implements BatchExecutor {
         state.rulesVersion = rulesVersion;
         clocks.applyRulesVersion();
 
+        if (!state.hasRules(RulesVersion.V6)) {
+            orderEntry.retryCursor = 0;
+            state.marginSettings.forEach(setting -> setting.orderMargin = 0);
+        }
         if (!state.hasRules(RulesVersion.V5)) {
             riskScan.returnToVersion4();
             state.markets.values().forEach(market -> market.listingNumber = 0);

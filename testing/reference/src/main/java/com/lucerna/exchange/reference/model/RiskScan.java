@@ -35,6 +35,7 @@ final class RiskScan {
     private final Ledger ledger;
     private final Liquidation liquidation;
     private final Pricing pricing;
+    private final OrderEntry orderEntry;
     private Phase phase = Phase.IDLE;
     private int cursor;
     private int budget;
@@ -43,7 +44,14 @@ final class RiskScan {
     private long scanCount;
     private int scanLevel;
 
-    RiskScan(ExchangeState state, OrderRegistry registry, Ledger ledger, Liquidation liquidation, Pricing pricing) {
+    RiskScan(
+            ExchangeState state,
+            OrderRegistry registry,
+            Ledger ledger,
+            Liquidation liquidation,
+            Pricing pricing,
+            OrderEntry orderEntry) {
+        this.orderEntry = orderEntry;
         this.pricing = pricing;
         this.state = state;
         this.registry = registry;
@@ -259,6 +267,12 @@ final class RiskScan {
                 state.solvency.beginHold(true);
             }
             return true;
+        }
+        if (state.hasRules(RulesVersion.V6) && !account.isLiquidating) {
+            budget -= orderEntry.fireReducingStops(account);
+            if (account.computeEquity() >= account.computeMaintenanceMargin()) {
+                return false;
+            }
         }
         Optional<Position> position = liquidation.selectPosition(account);
         if (position.isEmpty()) {

@@ -42,6 +42,9 @@ final class Session {
 
     /** Runs cancel-on-disconnect for the orders up to {@code lastOrderId}. */
     void cancelOrders(long lastOrderId) {
+        key.account()
+                .findHeldOrders()
+                .forEach(order -> order.account.hasMassCancel |= hasSessionScope && order.sessionId == id);
         for (Order order : key.account()
                 .findHeldOrders()
                 .filter(held -> held.id <= lastOrderId)
@@ -54,6 +57,7 @@ final class Session {
                         .sparedOrderIds
                         .merge(order.side, sparesStops ? lastOrderId : 0, Math::max);
                 UnconfirmedStep.voidOrder(order, OrderReason.DISCONNECT);
+                order.account.hasMassCancel = true;
             }
         }
     }

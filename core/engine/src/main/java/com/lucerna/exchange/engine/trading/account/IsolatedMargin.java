@@ -35,6 +35,7 @@ public final class IsolatedMargin {
 
     // The sums over the orders of one isolated account.
     private final long[] orderNotionals = new long[2];
+    private final long[] orderLots = new long[2];
     private long fillCosts;
 
     public IsolatedMargin(ExchangeState state, MarginCalculator margin, GainHold hold, Ledger ledger) {
@@ -64,7 +65,7 @@ public final class IsolatedMargin {
                         <= Sides.getReducibleLots(PositionRecord.LOTS.get(position), side)) {
             return 0;
         }
-        sumOrders(position, market);
+        sumOrders(position, market, /* skipsInvalidated= */ false);
         addOrder(market, side, priceTicks, lots, 1);
         addOrder(market, side, replacedTicks, replacedLots, -1);
         long setting = settings.getIsolatedSetting(isolatedId);
@@ -81,17 +82,23 @@ public final class IsolatedMargin {
         return amount;
     }
 
-    /** Takes back the result of {@link #beginTopUp}, and moves it for good if the order has passed its checks. */
-    public void endTopUp(int isolatedId, long amount, boolean isAccepted) {
-        if (amount > 0) {
-            accounts.addCashKeepingScanLevel(accounts.getAccount(isolatedId), -amount);
-            if (isAccepted) {
-                ledger.moveMargin(settings.getIsolatedSetting(isolatedId), MarginReason.AUTOMATIC, amount);
+    /** Takes back the result of {@link #beginTopUp}, and moves it for good if the order will use it. */
+    public void endTopUp(int isolatedId, long amount, boolean isUsed) {
+        if (amount == 0) {
+            return;
+        }
+        accounts.addCashKeepingScanLevel(accounts.getAccount(isolatedId), -amount);
+        if (isUsed) {
+            long setting = settings.getIsolatedSetting(isolatedId);
+            ledger.moveMargin(setting, MarginReason.AUTOMATIC, amount);
+            if (state.getRules().returnsOrderMargin()) {
+                settings.setOrderMargin(setting, MarginSettingRecord.ORDER_MARGIN.get(setting) + amount);
+                settings.recordChange(isolatedId);
             }
         }
     }
 
-    /** Must follow each command. */
+    /** Must follow each command, each other input and the timers. */
     public void releaseChangedAccounts() {
         if (settings.isEmpty()) {
             return;
@@ -151,20 +158,41 @@ public final class IsolatedMargin {
             settings.table.prepareWrite(setting);
             MarginSettingRecord.ADDED_MARGIN.set(setting, 0);
         }
-        sumOrders(position, market);
+        sumOrders(position, market, state.getRules().returnsOrderMargin());
+        int lots = PositionRecord.LOTS.get(position);
+        long longLots = orderLots[Sides.BUY] + lots;
+        long shortLots = orderLots[Sides.SELL] - lots;
+        long requiredCash = computeRequiredCash(setting, position, market);
         long freeCash = margin.computeFreeCash(
-                account,
-                computeRequiredEquity(position, market, PositionRecord.getExposureLots(position, Sides.BUY, 0)),
-                computeRequiredCash(setting, position, market));
+                account, computeRequiredEquity(position, market, Math.max(longLots, shortLots)), requiredCash);
+        // The largest position that an opening fill can give.
+        long openingLots = Math.max(
+                orderLots[Sides.BUY] == 0 ? 0 : Math.max(0, longLots), orderLots[Sides.SELL] == 0 ? 0 : shortLots);
+        long orderMargin = MarginSettingRecord.ORDER_MARGIN.get(setting);
+        if (orderMargin > freeCash) {
+            // The position keeps only its maintenance margin of this part, so that an order cannot refill its loss.
+            long minEquity = Math.max(
+                    computeRequiredEquity(position, market, openingLots),
+                    market.computeMaintenanceMargin(Math.abs(lots), market.getMarkTicks()) + fillCosts);
+            freeCash = Math.clamp(
+                    margin.computeFreeCash(account, minEquity, openingLots == 0 ? 0 : requiredCash),
+                    freeCash,
+                    orderMargin);
+        }
         long amount = ledger.limitTransfer(account, accounts.getAccount(settings.getHolderId(isolatedId)), freeCash);
         if (amount > 0) {
             ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
         }
-        int deferral = PositionRecord.LOTS.get(position) != 0 && restrictsRelease(market)
+        int deferral = lots != 0 && restrictsRelease(market)
                 ? MarginSettingRecord.AWAITS_MARKET
                 : hold.isActive() ? MarginSettingRecord.AWAITS_HOLD_END : MarginSettingRecord.NOT_DEFERRED;
         settings.setReleaseDeferral(
                 setting, AccountRecord.CASH.get(account) > 0 ? deferral : MarginSettingRecord.NOT_DEFERRED);
+        if (openingLots == 0 && MarginSettingRecord.RELEASE_DEFERRAL.get(setting) == MarginSettingRecord.NOT_DEFERRED) {
+            settings.setOrderMargin(setting, 0);
+        } else {
+            settings.reduceOrderMargin(isolatedId, market, amount);
+        }
     }
 
     /** Values the position at its cost. Orders get half the tiers' margin as slack, so that they still pass the fill check after the mark has passed their price. */
@@ -190,16 +218,18 @@ public final class IsolatedMargin {
     }
 
     /** Sums the orders that count as open lots. */
-    private void sumOrders(long position, Market market) {
+    private void sumOrders(long position, Market market, boolean skipsInvalidated) {
         long ordersAddress = state.knownOrders.table.getAddress();
         fillCosts = 0;
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
             orderNotionals[side] = 0;
+            orderLots[side] = 0;
             long order = PositionRecord.ORDERS.findFirst(ordersAddress, PositionRecord.getSideBlock(position, side));
             for (; order != NO_RECORD; order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
                 if (OrderRecord.isResting(order)
                         && !OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)
-                        && !state.openOrders.isVoided(order)) {
+                        && !state.openOrders.isVoided(order)
+                        && !(skipsInvalidated && state.ownedOrders.isInvalidated(order))) {
                     addOrder(market, side, OrderRecord.PRICE_TICKS.get(order), OrderRecord.getRemainingLots(order), 1);
                 }
             }
@@ -214,6 +244,7 @@ public final class IsolatedMargin {
                 Math.max(MarketRecord.MAKER_FEE_PPM.get(market.record), MarketRecord.TAKER_FEE_PPM.get(market.record));
         long fee = feePpm == 0 ? 0 : Arithmetic.scalePpmUp(notional, feePpm) + lots;
         orderNotionals[side] += factor * notional;
+        orderLots[side] += (long) factor * lots;
         fillCosts +=
                 factor * (fee + market.getNotional(lots, Math.max(0, Sides.getSign(side) * (priceTicks - markTicks))));
     }

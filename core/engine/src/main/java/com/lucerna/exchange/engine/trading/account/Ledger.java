@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.MarginSettingRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
@@ -96,6 +97,9 @@ public final class Ledger {
             hold.recordFill(trade, PositionRecord.ACCOUNT_ID.get(position), side, fee);
         }
         accounts.addCashKeepingScanLevel(account, realizedPnl - fee);
+        if (closedLots < trade.lots && MarginSettings.isIsolated(PositionRecord.ACCOUNT_ID.get(position))) {
+            state.marginSettings.reduceOrderMargin(PositionRecord.ACCOUNT_ID.get(position), market, Long.MAX_VALUE);
+        }
         margin.updateScanLevel(account, Math.min(AccountRecord.SCAN_LEVEL.get(account), ScanLevels.MAX_AFTER_FILL));
         if (kind == FillKind.LIQUIDATION) {
             accounts.addCash(insuranceAccount, fee);

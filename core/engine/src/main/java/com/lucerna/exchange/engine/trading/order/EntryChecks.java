@@ -94,7 +94,12 @@ public final class EntryChecks {
                 request.replacedPriceTicks,
                 request.replacedLots);
         ResultCode code = checkFunds(request, position, market);
-        isolatedMargin.endTopUp(request.accountId, amount, code == ResultCode.OK);
+        boolean isUsed = amount > 0
+                && code == ResultCode.OK
+                && (OrderRecord.canRest(request.attributes)
+                        || !state.getRules().returnsOrderMargin()
+                        || simulator.wouldTrade(request, position, market));
+        isolatedMargin.endTopUp(request.accountId, amount, isUsed);
         return code;
     }
 

@@ -91,6 +91,12 @@ final class MatchSimulator {
         return wouldFail;
     }
 
+    /** Returns whether the order would have a fill. */
+    boolean wouldTrade(OrderRequest request, long takerPosition, Market market) {
+        simulateUntilMargin(request, takerPosition, market, /* maxFilledLots= */ 0);
+        return remainingLots < request.lots;
+    }
+
     private boolean simulateUntilMargin(OrderRequest request, long takerPosition, Market market, int maxFilledLots) {
         BookSide book = market.getBook(Sides.getOpposite(request.getSide()));
         beginSimulation(request, takerPosition);
@@ -100,7 +106,7 @@ final class MatchSimulator {
             if (maker == NO_RECORD || book.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), request.priceTicks)) {
                 break;
             }
-            if (!budget.allowsStep(request.accountId, stepCount)) {
+            if (!budget.allowsStep(request, stepCount)) {
                 return false;
             }
             OrderReason stopReason = simulateStep(request, maker, market);
@@ -109,7 +115,7 @@ final class MatchSimulator {
             }
         }
         return state.getRules().checksFillsOnEntry()
-                && budget.allowsStep(request.accountId, stepCount - 1)
+                && budget.allowsStep(request, stepCount - 1)
                 && OrderRecord.canRest(request.attributes)
                 && !restingCheck.passesAnyFill(
                         takerPosition,
@@ -128,7 +134,7 @@ final class MatchSimulator {
         long totalLots = 0;
         makerCount = 0;
         long maker = book.findFirstOrder(book.getBestLevelId());
-        for (int count = 0; totalLots < neededLots && budget.allowsStep(request.accountId, count); count++) {
+        for (int count = 0; totalLots < neededLots && budget.allowsStep(request, count); count++) {
             boolean isLapsed = maker != NO_RECORD && !state.openOrders.canTrade(maker, nowMs);
             if (isLapsed && state.getRules().skipsLapsedMakers()) {
                 maker = book.getLiveOrders().findLiveOrderAfter(maker, state.openOrders, nowMs);
@@ -150,7 +156,7 @@ final class MatchSimulator {
         beginSimulation(request, takerPosition);
         OrderReason stopReason = null;
 
-        for (int i = 0; i < makerCount && stopReason == null && budget.allowsStep(request.accountId, stepCount); i++) {
+        for (int i = 0; i < makerCount && stopReason == null && budget.allowsStep(request, stepCount); i++) {
             stopReason = simulateStep(request, makers[i], market);
         }
         return stopReason == OrderReason.TRADED;

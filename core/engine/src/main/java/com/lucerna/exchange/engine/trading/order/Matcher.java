@@ -198,14 +198,14 @@ public final class Matcher {
     /** Returns the reason for which the order closes, or null if it has lots left and reaches no more orders. */
     private @Nullable OrderReason takeSteps(long order, Market market, BookSide oppositeBook) {
         int accountId = OrderRecord.ACCOUNT_ID.get(order);
+        int attributes = OrderRecord.ATTRIBUTES.get(order);
         long nowMs = RuleClocks.getLatestMs(global);
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
             if (!openOrders.canTrade(maker, nowMs) && state.getRules().skipsLapsedMakers()) {
                 if (openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state))
-                        && (budget.allowsStep(accountId, lapsedCount)
-                                || (OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order))
-                                        && budget.claimExtraRemoval()))) {
+                        && (budget.allowsStep(accountId, attributes, lapsedCount)
+                                || (OrderRecord.canRest(attributes) && budget.claimExtraRemoval()))) {
                     lapsedCount++;
                     remover.removeVoidedOrExpired(maker, market);
                     continue;
@@ -215,10 +215,10 @@ public final class Matcher {
                         || oppositeBook.isWorsePrice(
                                 OrderRecord.PRICE_TICKS.get(maker), OrderRecord.PRICE_TICKS.get(order))) {
                     // The remainder cannot rest, because it would cross the lapsed orders that the feed still shows.
-                    return OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order)) ? OrderReason.MATCH_LIMIT : null;
+                    return OrderRecord.canRest(attributes) ? OrderReason.MATCH_LIMIT : null;
                 }
             }
-            if (!budget.allowsStep(accountId, stepCount)) {
+            if (!budget.allowsStep(accountId, attributes, stepCount)) {
                 return OrderReason.MATCH_LIMIT;
             }
             stepCount++;

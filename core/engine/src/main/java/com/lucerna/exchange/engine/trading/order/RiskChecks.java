@@ -21,6 +21,7 @@ import com.lucerna.exchange.protocol.sbe.TradingState;
 
 /** Checks an order against the risk controls of its owner, account and key, and the market's position limit for its owner. */
 public final class RiskChecks {
+    private final ExchangeState state;
     private final Owners owners;
     private final AccountState accounts;
     private final Table keys;
@@ -29,6 +30,7 @@ public final class RiskChecks {
     int keyId;
 
     RiskChecks(ExchangeState state, CommandResult result) {
+        this.state = state;
         owners = state.owners;
         accounts = state.accounts;
         keys = state.sessions.keys;
@@ -64,14 +66,15 @@ public final class RiskChecks {
         int side = request.getSide();
 
         boolean addsLots = addedLots > 0 && !request.hasAttribute(OrderRecord.REDUCE_ONLY);
-        boolean addsExposure = addsLots
-                && PositionRecord.getOpenLots(position, side) + addedLots
-                        > Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
-        long accountLots = addsExposure ? getGrossLots(position, side) + addedLots : 0;
         // A closing order that rests opens a position if a reduce-only order closes the present one first.
-        long otherLots = addsExposure || (addsLots && OrderRecord.canRest(request.attributes))
-                ? sumGrossLots(owner, market, side) - getGrossLots(position, side)
-                : 0;
+        boolean addsRestingLots = addsLots && OrderRecord.canRest(request.attributes);
+        boolean addsExposure = (addsRestingLots && state.getRules().limitsRestingClosingOrders())
+                || (addsLots
+                        && PositionRecord.getOpenLots(position, side) + addedLots
+                                > Sides.getReducibleLots(PositionRecord.LOTS.get(position), side));
+        long accountLots = addsExposure ? getGrossLots(position, side) + addedLots : 0;
+        long otherLots =
+                addsExposure || addsRestingLots ? sumGrossLots(owner, market, side) - getGrossLots(position, side) : 0;
         long ownerLots = otherLots > 0 ? otherLots + getGrossLots(position, side) + addedLots : accountLots;
 
         ResultCode code = checkControl(RiskLevel.OWNER, owner, request, market, ownerLots);

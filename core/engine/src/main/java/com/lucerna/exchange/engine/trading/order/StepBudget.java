@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.trading.order;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.WindowWorker;
 
 /** Bounds the match steps, and so the time and the output, of one batch. Short orders are free and always allowed. */
@@ -9,6 +10,9 @@ public final class StepBudget {
     private static final int FREE_ORDER_STEPS = 16;
     private static final int ACCOUNT_STEPS = 2_048;
     private static final int BATCH_STEPS = 16_384;
+
+    /** Applies to reduce-only orders. The other orders of a batch of 64 KiB cannot be charged this much. */
+    private static final int REDUCE_ONLY_BATCH_STEPS = 131_072;
 
     /** A removal has two events, so these emit less than the batch's steps can. */
     private static final int BATCH_EXTRA_REMOVALS = 32_768;
@@ -19,7 +23,7 @@ public final class StepBudget {
 
     private final ExchangeState state;
     // The charged orders of the batch.
-    private final int[] accountIds = new int[BATCH_STEPS / FREE_ORDER_STEPS];
+    private final int[] accountIds = new int[REDUCE_ONLY_BATCH_STEPS / FREE_ORDER_STEPS];
     private final int[] stepCounts = new int[accountIds.length];
     private int orderCount;
     private int totalStepCount;
@@ -77,7 +81,7 @@ public final class StepBudget {
      * bounded by its length.
      */
     boolean claimQuoteRemovals(int count) {
-        if (count <= FREE_ORDER_STEPS) {
+        if (count <= FREE_ORDER_STEPS || !state.getRules().limitsQuoteRemovals()) {
             return true;
         }
         StepBudget batch = claimCharges();
@@ -87,9 +91,19 @@ public final class StepBudget {
     }
 
     /** Returns whether the account's order may take another step after {@code stepCount}. */
-    boolean allowsStep(int accountId, int stepCount) {
+    boolean allowsStep(int accountId, int attributes, int stepCount) {
         return stepCount < FREE_ORDER_STEPS
-                || (stepCount < MAX_ORDER_STEPS && claimCharges().hasBudget(accountId));
+                || (stepCount < MAX_ORDER_STEPS && claimCharges().hasBudget(accountId, getBatchSteps(attributes)));
+    }
+
+    boolean allowsStep(OrderRequest request, int stepCount) {
+        return allowsStep(request.accountId, request.attributes, stepCount);
+    }
+
+    private int getBatchSteps(int attributes) {
+        return (attributes & OrderRecord.REDUCE_ONLY) != 0 && state.getRules().reservesStepsForReduceOnly()
+                ? REDUCE_ONLY_BATCH_STEPS
+                : BATCH_STEPS;
     }
 
     void chargeOrder(int accountId, int stepCount) {
@@ -98,12 +112,12 @@ public final class StepBudget {
         }
     }
 
-    private boolean hasBudget(int accountId) {
-        return totalStepCount < ACCOUNT_STEPS || (totalStepCount < BATCH_STEPS && sumSteps(accountId) < ACCOUNT_STEPS);
+    private boolean hasBudget(int accountId, int batchSteps) {
+        return totalStepCount < ACCOUNT_STEPS || (totalStepCount < batchSteps && sumSteps(accountId) < ACCOUNT_STEPS);
     }
 
     private void addCharge(int accountId, int stepCount) {
-        if (totalStepCount < BATCH_STEPS) {
+        if (totalStepCount < REDUCE_ONLY_BATCH_STEPS) {
             accountIds[orderCount] = accountId;
             stepCounts[orderCount++] = stepCount;
             totalStepCount += stepCount;

@@ -3,6 +3,8 @@ package com.lucerna.exchange.engine.trading.order;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -14,6 +16,7 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
+import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.StopPrices;
@@ -27,6 +30,11 @@ public final class Triggers {
     private static final int ORDER_COST = 16;
     private static final int STEP_COST = 8;
     private static final int TRAILING_MOVES_PER_SLICE = 1_024;
+
+    /** Bounds the work with which one account can delay the risk scan. */
+    private static final int MAX_STOPS_BEFORE_LIQUIDATION = 256;
+
+    private static final int SEARCHED_STOPS_PER_COST = 16;
 
     private final ExchangeState state;
     private final MarginCalculator margin;
@@ -99,8 +107,11 @@ public final class Triggers {
 
     public void fireDueOrders() {
         recheckChanges();
-        int budget = OutagePrices.pausesTriggers(state) ? 0 : SLICE_BUDGET;
-        if (budget > 0 && mayHaveDueOrders) {
+        if (OutagePrices.pausesTriggers(state)) {
+            return;
+        }
+        int budget = SLICE_BUDGET;
+        if (mayHaveDueOrders) {
             followPrices();
         }
         while (budget > 0 && mayHaveDueOrders) {
@@ -115,9 +126,54 @@ public final class Triggers {
             }
             budget -= ORDER_COST + STEP_COST * fireOrder(order, market);
         }
+        boolean rotatesRetries = state.getRules().rotatesRetries();
+        budget = rotatesRetries ? SLICE_BUDGET : budget;
         for (long order; budget > 0 && (order = findNextRetry()) != NO_RECORD; ) {
-            budget -= ORDER_COST + STEP_COST * retryOrder(order);
+            budget -= ORDER_COST + STEP_COST * retryOrder(rotatesRetries ? advanceRetryCursor() : order);
         }
+    }
+
+    /** Returns the first retry of the next holder that has one. */
+    private long advanceRetryCursor() {
+        long order = state.openOrders.untriggered.findRetryAfterHolder(
+                GlobalRecord.RETRY_CURSOR.get(state.global), GlobalRecord.RETRY_ROUND.get(state.global));
+        GlobalRecord.RETRY_CURSOR.set(state.global, state.knownOrders.getHolderId(order));
+        return order;
+    }
+
+    /**
+     * Fires the stops that would reduce the account's positions and whose trigger is reached, deferred or not, and returns the
+     * cost. A liquidation voids them, so their place in the queues must not decide whether they trade.
+     */
+    public int fireReducingStops(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        int cost = 0;
+        int firedCount = 0;
+        for (int marketId = 0;
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            long position = state.accounts.getPosition(accountId, marketId);
+            int side = Sides.getOpposite(Sides.getPositionSide(PositionRecord.LOTS.get(position)));
+            cost += PositionRecord.UNTRIGGERED_COUNT.get(position) / SEARCHED_STOPS_PER_COST;
+            long orderId = 0;
+            for (long order;
+                    firedCount < MAX_STOPS_BEFORE_LIQUIDATION
+                            && Sides.getReducibleLots(PositionRecord.LOTS.get(position), side) > 0
+                            && (order = state.stopSides.findStopAfter(position, side, orderId)) != NO_RECORD; ) {
+                orderId = OrderRecord.ORDER_ID.get(order);
+                if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED
+                        && state.openOrders.canTrade(order, RuleClocks.getLatestMs(state.global))
+                        && isTriggerReached(order, market)) {
+                    firedCount++;
+                    cost += ORDER_COST + STEP_COST * retryOrder(order);
+                }
+            }
+        }
+        return cost;
+    }
+
+    private boolean isTriggerReached(long order, Market market) {
+        return state.openOrders.untriggered.isTriggerReached(order, market) && market.isLive(state.getSteadyMs());
     }
 
     /** It precedes the firing, whose trades move the last price. */
@@ -161,10 +217,7 @@ public final class Triggers {
         }
         // A trailing stop may have missed a better price.
         mayHaveDueOrders |= OrderExtensionRecord.CALLBACK_PPM.get(state.knownOrders.getExtension(order)) != 0;
-        boolean isDue = state.openOrders.untriggered.isTriggerReached(order, market)
-                && market.isLive(state.getSteadyMs())
-                && !skipWithheldOrder(order);
-        return isDue ? fireOrder(order, market) : 0;
+        return isTriggerReached(order, market) && !skipWithheldOrder(order) ? fireOrder(order, market) : 0;
     }
 
     private void deferOrder(long order, Market market) {
@@ -241,7 +294,7 @@ public final class Triggers {
                 OrderRecord.ACCOUNT_ID.get(order),
                 OrderRecord.ATTRIBUTES.get(order),
                 OrderRecord.PRICE_TICKS.get(order),
-                getFiringLots(order),
+                getFiringLots(order, extension),
                 0);
         result.setWorkCount(0);
         entryChecks.risk.selectKey(OrderExtensionRecord.KEY_ID.get(extension));
@@ -269,11 +322,16 @@ public final class Triggers {
                 && StopPrices.exceedsProtectedDeviation(lastTicks, market.getMarkTicks());
     }
 
-    /** An order that closes its position has no quantity until its first fill. */
-    private int getFiringLots(long order) {
-        return OrderRecord.QUANTITY_LOTS.get(order) != 0
-                ? OrderRecord.getRemainingLots(order)
-                : Math.abs(PositionRecord.LOTS.get(state.openOrders.getPosition(order)));
+    /** An order that closes its position has no quantity until its first fill. Earlier rules keep that quantity. */
+    private int getFiringLots(long order, long extension) {
+        boolean closesPosition = OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.CLOSE_POSITION)
+                && (OrderRecord.QUANTITY_LOTS.get(order) == 0
+                        || state.getRules().resizesClosePositionStops());
+        return closesPosition
+                ? Math.min(
+                        Math.abs(PositionRecord.LOTS.get(state.openOrders.getPosition(order))),
+                        Integer.MAX_VALUE - OrderRecord.FILLED_LOTS.get(order))
+                : OrderRecord.getRemainingLots(order);
     }
 
     private int executeOrder(long order, Market market) {

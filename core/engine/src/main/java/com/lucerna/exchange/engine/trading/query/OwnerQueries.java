@@ -24,7 +24,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The queries about an owner's fee tier, sub-accounts, keys and risk controls. */
 final class OwnerQueries {
-    private static final int MAX_CONTROL_ROWS = 1_024;
+    /** Above the number of accounts and keys that an owner can create, and within the length of a reply. */
+    private static final int MAX_CONTROL_ROWS = 16_384;
 
     private final ExchangeState state;
     private final Owners owners;

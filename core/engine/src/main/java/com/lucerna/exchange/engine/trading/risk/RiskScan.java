@@ -25,6 +25,7 @@ import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.market.MarketModes;
 import com.lucerna.exchange.engine.trading.order.OrderRemover;
+import com.lucerna.exchange.engine.trading.order.Triggers;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
@@ -57,6 +58,7 @@ public final class RiskScan {
     private final MarginCalculator margin;
     private final Ledger ledger;
     private final OrderRemover remover;
+    private final Triggers triggers;
     private final Liquidator liquidator;
     private final GainHold hold;
     private final Haircut haircut;
@@ -70,6 +72,7 @@ public final class RiskScan {
             MarginCalculator margin,
             Ledger ledger,
             OrderRemover remover,
+            Triggers triggers,
             Liquidator liquidator,
             GainHold hold,
             MarketModes modes) {
@@ -80,6 +83,7 @@ public final class RiskScan {
         this.margin = margin;
         this.ledger = ledger;
         this.remover = remover;
+        this.triggers = triggers;
         this.liquidator = liquidator;
         global = state.global;
         accounts = state.accounts;
@@ -248,6 +252,13 @@ public final class RiskScan {
                 hold.holdForNextScan();
             }
             return true;
+        }
+        if (AccountRecord.IS_LIQUIDATING.get(account) == 0 && state.getRules().firesStopsBeforeLiquidation()) {
+            budget -= triggers.fireReducingStops(account);
+            margin.evaluateAccount(account);
+            if (margin.equity >= margin.maintenanceMargin) {
+                return false;
+            }
         }
         long position = liquidator.findLiquidatablePosition(account);
         if (position != Table.NO_RECORD) {
