@@ -20,7 +20,7 @@ Rules version 6 has no such budget. The length of a batch bounds the work: 64 Ki
 | --- | --- | --- |
 | 16,384 match steps | Yes. Eight accounts could cut a closing order to 16 steps, or make a FOK one fail | A reduce-only order has a limit of 131,072, which the other orders of a batch cannot reach |
 | 512 for triggers and retries | Yes | See [the delayed stops](r6-engine-05-deferred-stops-delay-other-stops.md) |
-| 16 removals | Yes, because cancelled orders hold things until their removal | See [isolated margin](r6-engine-04-mass-cancel-keeps-isolated-margin.md) |
+| 16 removals | Yes, because cancelled orders hold things until their removal | See [isolated margin](r6-engine-04-mass-cancel-keeps-isolated-margin.md), [replacements](r6-engine-lead-04-cancelled-order-evicts-replacement.md) and [the margin mode](r6-reports-04-margin-mode-rejected-after-mass-cancel.md) |
 | 32,768 extra removals | Yes, for a limit order that must rest across that many voided orders | Open as [kb08](kb08-orders-after-mass-cancel.md) |
 | 1,024 moves of trailing stops | A stop can miss an extreme | Unchanged |
 | 256 deferred releases, the scan's slice, forgetting closed orders | No, they only delay | Unchanged |

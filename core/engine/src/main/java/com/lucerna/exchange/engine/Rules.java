@@ -157,6 +157,21 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    /** An isolated account follows its holder's present open-order limit. */
+    public boolean sharesOrderLimitWithHolder() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** Added margin ends with the fill that closes the position, even if that opens another. */
+    public boolean clearsAddedMarginAtFlip() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** A holder's position in a market that is not live neither blocks a top-up nor ends an isolated stop. */
+    public boolean fundsIsolatedBesideNonLiveMarkets() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean requiresNonLiveCollateral() {
         return version >= RulesVersion.V3;
     }
@@ -221,6 +236,10 @@ public record Rules(int version) {
 
     public boolean capsInsuranceByMarket() {
         return version >= RulesVersion.V5;
+    }
+
+    public boolean clearsLastPriceAtRelisting() {
+        return version >= RulesVersion.V6;
     }
 
     public boolean capsBasisByMargin() {
@@ -314,6 +333,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V3;
     }
 
+    /** An account's cancelled orders that await removal block neither its reduce-only orders nor its margin settings. */
+    public boolean discountsCancelledOrders() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean checksFillsOnEntry() {
         return version >= RulesVersion.V5;
     }
@@ -350,6 +374,10 @@ public record Rules(int version) {
 
     public boolean liquidatesWithinEquityShare() {
         return version >= RulesVersion.V3;
+    }
+
+    public boolean paysRebatesInLiquidations() {
+        return version >= RulesVersion.V6;
     }
 
     public boolean capsPenaltyAtSurplus() {

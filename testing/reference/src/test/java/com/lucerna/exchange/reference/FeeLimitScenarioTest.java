@@ -46,4 +46,20 @@ final class FeeLimitScenarioTest extends ScenarioSupport {
     private EncodedMessage encodeRequest(int keyId, EncodedMessage command) {
         return driver.encodeNextRequests(keyId, List.of(command));
     }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 0.94", "50, 0.47", "0, 0"})
+    void makerGetsItsRebateFromALiquidationUpToThePenalty(int penaltyPpm, double expectedRebate) {
+        parameters.makerFeePpm = -100;
+        parameters.takerFeePpm = 500;
+        parameters.liquidationPenaltyPpm = penaltyPpm;
+        applyParameters();
+        createTrader(20, 1_010);
+        createAmpleTraders(21, 22);
+        executeTrade(20, 21, 100, 100);
+        placeOrder(22, Side.BUY, 100, 94);
+        reportPrice(1, 94);
+        assertThat(getPositionLots(22)).isEqualTo(100);
+        assertThat(getCash(22)).isEqualTo(convertToCash(AMPLE_CASH) + convertToCash(expectedRebate));
+    }
 }

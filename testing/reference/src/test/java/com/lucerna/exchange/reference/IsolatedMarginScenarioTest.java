@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
@@ -22,11 +23,13 @@ import com.lucerna.exchange.reference.driver.OwnerCommands;
 import com.lucerna.exchange.reference.driver.Queries;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chosen leverage and isolated margin, at an initial margin rate of 10% and without fees unless stated. */
 final class IsolatedMarginScenarioTest extends ScenarioSupport {
@@ -308,6 +311,60 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
         assertThat(getIsolatedCash(A)).isZero();
         assertThat(driver.queryExchange().nextAccountId()).isEqualTo(ORACLE + 1);
         assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.V5);
+    }
+
+    @Test
+    void followsTheHoldersOpenOrderLimit() {
+        driver.administerExchange(Commands.encodeSetAccount(A, 2, 0));
+        isolateMarket(A, 10);
+        driver.administerExchange(Commands.encodeSetAccount(A, 4, 0));
+        assertThat(sendCommands(A, 5, _ -> createOrder(Side.BUY, 1, 90).encodeCommand()))
+                .endsWith(ResultCode.OK, ResultCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void aFlipReturnsTheAddedMargin() {
+        isolateMarket(A, 10);
+        executeTrade(A, B, 100, 100);
+        assertThat(adjustMargin(A, 5_000)).isEqualTo(ResultCode.OK);
+        executeTrade(B, A, 200, 100);
+        assertThat(getIsolatedCash(A)).isEqualTo(convertToCash(1_000));
+    }
+
+    @ParameterizedTest(name = "crossLots={0}")
+    @ValueSource(ints = {1, 200})
+    void aStopOutlastsTheHaltOfAnotherMarket(int crossLots) {
+        isolateMarket(A, 10);
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
+        reportPrice(2, 100);
+        executeTrade(2, A, B, crossLots, 100);
+        placeOrder(A, Side.BUY, 10, 0, order -> {
+            order.isMarket = true;
+            order.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+            order.triggerPriceTicks = convertToTicks(101);
+        });
+        placeOrder(B, Side.SELL, 10, 101);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        reportPrice(1, 101);
+        assertThat(describeBook()).as("the halted notional is not free").isEqualTo(crossLots == 1 ? "|" : "| 10@101");
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        assertThat(getPositionLots(A)).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-engine-lead-06", message = "equity of the hedged holder")
+    void aHolderThatGainedNothingPaysNoHaircut() {
+        isolateMarket(A, 1);
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
+        reportPrice(2, 100);
+        createTrader(C, 100);
+        executeTrade(A, C, 10, 100);
+        executeTrade(2, B, A, 10, 100);
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(new TreeMap<>(Map.of(1, 13_000L, 2, 13_000L))));
+        driver.drainPendingWork();
+        assertThat(driver.queryAccount(A).equity())
+                .as("equity of the hedged holder")
+                .isEqualTo(convertToCash(10_000));
     }
 
     private void isolateMarket(int accountId, int leverage) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -164,6 +165,16 @@ final class PositionStopScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(10);
         reportPrice(1, 99);
         assertThat(getPositionLots(A)).isZero();
+    }
+
+    @Test
+    void aRelistedMarketHasNoLastPrice() {
+        driver.administerExchange(Commands.encodeSettleMarket(1, convertToTicks(100)));
+        driver.drainPendingWork();
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+        reportPrice(1, 50);
+        assertThat(placeExit(TriggerKind.MARK_AT_OR_ABOVE, 55, order -> order.followsLastPrice = true))
+                .isEqualTo(ResultCode.OK);
     }
 
     private void setClosePosition(OrderRequest order) {

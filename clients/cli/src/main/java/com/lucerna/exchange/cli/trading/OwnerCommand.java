@@ -6,8 +6,8 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.config.UserInputException;
-import java.util.Optional;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.Optional;
 
 /** A command about the sub-accounts, keys, risk controls or fee tier of the key's owner. */
 abstract class OwnerCommand extends TraderCommand {

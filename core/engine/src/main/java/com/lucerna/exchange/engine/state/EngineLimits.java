@@ -54,6 +54,9 @@ public final class EngineLimits {
 
     /** It bounds the removals that follow the close of a position. */
     public static final int MAX_TIED_ORDERS = 32;
+
+    /** By how many reduce-only orders an account may exceed its limits of orders while its cancelled orders await removal. */
+    public static final int MAX_REPLACEMENT_ORDERS = 64;
     /** Under memory pressure, the limit of both kinds for a position whose account has its reserved orders. */
     public static final int MAX_PROTECTIVE_ORDERS = 4;
 

@@ -181,6 +181,11 @@ public final class MarginSettings {
                 : 0;
     }
 
+    public void clearAddedMargin(int isolatedId) {
+        table.prepareWrite(getIsolatedSetting(isolatedId));
+        MarginSettingRecord.ADDED_MARGIN.set(getIsolatedSetting(isolatedId), 0);
+    }
+
     public void setOrderMargin(long setting, long amount) {
         table.prepareWrite(setting);
         MarginSettingRecord.ORDER_MARGIN.set(setting, Math.clamp(amount, 0, EngineLimits.BALANCE_LIMIT));

@@ -202,10 +202,16 @@ final class CommandDispatcher {
             case ResetQuoteProtectionDecoder.TEMPLATE_ID ->
                 quotes.resetProtection(
                         accountId, input.wrapDecoder(protectionReset, message).groupId());
-            case SetLeverageDecoder.TEMPLATE_ID ->
-                marginCommands.setLeverage(accountId, input.wrapDecoder(new SetLeverageDecoder(), message));
-            case SetMarginModeDecoder.TEMPLATE_ID ->
-                marginCommands.setMarginMode(accountId, input.wrapDecoder(new SetMarginModeDecoder(), message));
+            case SetLeverageDecoder.TEMPLATE_ID -> {
+                SetLeverageDecoder command = input.wrapDecoder(new SetLeverageDecoder(), message);
+                massCancels.removeCancelledOrders(accountId, command.marketId());
+                yield marginCommands.setLeverage(accountId, command);
+            }
+            case SetMarginModeDecoder.TEMPLATE_ID -> {
+                SetMarginModeDecoder command = input.wrapDecoder(new SetMarginModeDecoder(), message);
+                massCancels.removeCancelledOrders(accountId, command.marketId());
+                yield marginCommands.setMarginMode(accountId, command);
+            }
             case AdjustMarginDecoder.TEMPLATE_ID -> ownerCommands.adjustMargin(accountId, message, marginCommands);
             case WithdrawDecoder.TEMPLATE_ID ->
                 ledger.withdrawCash(

@@ -59,7 +59,7 @@ final class Ledger {
 
     Outcome withdrawCash(Account account, long amount) {
         require(!state.areWithdrawalsPaused, ResultCode.WITHDRAWALS_PAUSED);
-        checkDebit(account, amount);
+        checkDebit(account, amount, /* isTopUp= */ false);
         require(
                 account.withdrawnTotal > 0
                         || state.accounts.values().stream()
@@ -74,14 +74,14 @@ final class Ledger {
     }
 
     void checkTransfer(Account source, Account target, long amount) {
-        checkDebit(source, amount);
+        checkDebit(source, amount, target.isIsolated());
         require(target.cash + amount <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
     }
 
     /** Returns the most of {@code freeCash} that the other checks of a transfer allow. */
     long limitTransfer(Account source, Account target, long freeCash) {
         try {
-            checkDebitState(source);
+            checkDebitState(source, target.isIsolated());
         } catch (Rejection _) {
             return 0;
         }
@@ -109,17 +109,19 @@ final class Ledger {
         creditCash(target, BalanceReason.TRANSFER, amount);
     }
 
-    private void checkDebitState(Account account) {
+    private void checkDebitState(Account account, boolean isTopUp) {
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
         require(
-                account.getNonzeroPositions().stream().noneMatch(position -> position.market.mode == MarketMode.HALTED),
+                (isTopUp && state.hasRules(RulesVersion.V6))
+                        || account.getNonzeroPositions().stream()
+                                .noneMatch(position -> position.market.mode == MarketMode.HALTED),
                 ResultCode.MARKET_MODE);
         require(!state.hasOutdatedPosition(account), ResultCode.NO_MARK_PRICE);
     }
 
-    private void checkDebit(Account account, long amount) {
+    private void checkDebit(Account account, long amount, boolean isTopUp) {
         require(amount > 0, ResultCode.INVALID_AMOUNT);
-        checkDebitState(account);
+        checkDebitState(account, isTopUp);
         require(
                 amount
                         <= Math.min(
@@ -161,7 +163,11 @@ final class Ledger {
         state.solvency.recordFill(fill);
         account.addCashKeepingScanLevel(realizedPnl - fill.fee());
         if (isOpening && account.isIsolated()) {
-            account.findSetting(fill.market()).orElseThrow().reduceOrderMargin(Long.MAX_VALUE);
+            MarginSetting setting = account.findSetting(fill.market()).orElseThrow();
+            if (Long.signum(position.lots) != Long.signum(previousLots) && state.hasRules(RulesVersion.V6)) {
+                setting.addedMargin = 0;
+            }
+            setting.reduceOrderMargin(Long.MAX_VALUE);
         }
         ScanLevels.recordFill(account);
         (fill.kind() == FillKind.LIQUIDATION ? state.fund : state.feeAccount).addCash(fill.fee());

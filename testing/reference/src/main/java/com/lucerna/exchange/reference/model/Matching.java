@@ -146,6 +146,10 @@ final class Matching {
                     case UNFILLED_REMAINDER -> order.isMarket;
                     case MARGIN ->
                         order.account.hasNonLivePosition(state.steadyMs)
+                                || (order.account.isIsolated()
+                                        && state.hasRules(RulesVersion.V6)
+                                        && (order.account.getHolder().hasNonLivePosition(state.steadyMs)
+                                                || state.hasOutdatedPosition(order.account.getHolder())))
                                 || order.account.getPosition(order.market).getReducibleLots(order.side) > 0;
                     default -> false;
                 };
@@ -419,19 +423,18 @@ final class Matching {
             state.isScanRequested = true;
         }
         long lots = takerFill.lots();
+        long makerFee = computeMakerFee(maker, lots, false);
+        if (takerFill.kind() == FillKind.LIQUIDATION) {
+            long maxRebate =
+                    state.hasRules(RulesVersion.V6) ? Math.clamp(state.feeAccount.cash, 0, takerFill.fee()) : 0;
+            makerFee = Math.max(makerFee, -maxRebate);
+        }
         recordFill(maker, maker.priceTicks, lots);
         state.fillCount++;
         maker.market.lastPriceTicks = maker.priceTicks;
         events.emitTradeEvent(takerFill, maker.id, maker.getRemainingLots());
         ledger.applyFill(new EventWriter.Fill(
-                maker.account,
-                maker.market,
-                maker.side,
-                FillKind.MAKER,
-                maker.id,
-                maker.priceTicks,
-                lots,
-                computeMakerFee(maker, lots, takerFill.kind() == FillKind.LIQUIDATION)));
+                maker.account, maker.market, maker.side, FillKind.MAKER, maker.id, maker.priceTicks, lots, makerFee));
         if (maker.getRemainingLots() == 0) {
             maker.market.getBook(maker.side).remove(maker);
             registry.closeOrder(maker, OrderStatus.FILLED, OrderReason.TRADED);

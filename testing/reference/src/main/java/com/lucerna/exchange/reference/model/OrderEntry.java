@@ -186,8 +186,12 @@ final class OrderEntry {
                 ResultCode.INVALID_TRIGGER);
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
         if (order.canRest() || hasTrigger) {
+            int maxOpenOrders = account.isIsolated() && state.hasRules(RulesVersion.V6)
+                    ? Math.min(200, account.getHolder().maxOpenOrders)
+                    : account.maxOpenOrders;
             require(
-                    account.openOrders.size() < account.maxOpenOrders && state.openOrders.size() < MAX_OPEN_ORDERS,
+                    account.openOrders.size() - countReplacements(order) < maxOpenOrders
+                            && state.openOrders.size() < MAX_OPEN_ORDERS,
                     ResultCode.LIMIT_EXCEEDED);
         }
         require(!registry.isFull(), ResultCode.LIMIT_EXCEEDED);
@@ -196,13 +200,21 @@ final class OrderEntry {
         require(state.hasRoomForPosition() || account.getPosition(order.market).lots != 0, ResultCode.LIMIT_EXCEEDED);
     }
 
+    /** Returns by how many orders the account may exceed a limit with this one. */
+    private int countReplacements(Order order) {
+        boolean hasCancelledOrder = order.account.getHolder().findHeldOrders().anyMatch(other -> !other.isActive());
+        return order.isReduceOnly && hasCancelledOrder && state.hasRules(RulesVersion.V6) ? 64 : 0;
+    }
+
     private void checkUntriggered(Order order) {
         state.ownership.checkOrder(order, order.keyId, order.quantityLots, 0);
         if (order.endsWithPosition) {
             require(
                     order.account.getPosition(order.market).getReducibleLots(order.side) > 0,
                     ResultCode.REDUCE_ONLY_WOULD_INCREASE);
-            require(order.account.findTiedOrders(order.market, order.side).count() < 32, ResultCode.LIMIT_EXCEEDED);
+            require(
+                    order.account.findTiedOrders(order.market, order.side).count() < 32 + countReplacements(order),
+                    ResultCode.LIMIT_EXCEEDED);
         }
         if (state.hasRules(RulesVersion.V3)) {
             long untriggeredCount = order.account.openOrders.values().stream()
@@ -212,7 +224,8 @@ final class OrderEntry {
                     && untriggeredCount < 4
                     && order.account.getPosition(order.market).getReducibleLots(order.side) > 0;
             require(
-                    untriggeredCount < MAX_UNTRIGGERED_ORDERS && (isProtective || hasMemory(order)),
+                    untriggeredCount < MAX_UNTRIGGERED_ORDERS + countReplacements(order)
+                            && (isProtective || hasMemory(order)),
                     ResultCode.LIMIT_EXCEEDED);
             require(
                     order.account.computeEquity() > 0
@@ -239,7 +252,7 @@ final class OrderEntry {
             require(quantityLots > 0, ResultCode.REDUCE_ONLY_WOULD_INCREASE);
             long restingCount = order.account
                     .findRestingOrders(market)
-                    .filter(resting -> resting.isReduceOnly)
+                    .filter(resting -> resting.isReduceOnly && !registry.isTrimmedFirst(resting))
                     .count();
             require(
                     !order.canRest() || restingCount < (hasMemory(order) ? MAX_RESTING_REDUCE_ONLY_ORDERS : 4),

@@ -124,8 +124,33 @@ final class OrderRegistry {
         events.emitOrderEvent(order, reason);
     }
 
+    boolean isTrimmedFirst(Order order) {
+        return state.hasRules(RulesVersion.V6) && (order.isInvalidated() || order.isExpired(state.earliestMs));
+    }
+
+    /** Removes the holder's orders in a market if it has no position there, and all are cancelled. */
+    void removeCancelledOrders(Account holder, int marketId) {
+        List<Order> orders = holder.findHeldOrders()
+                .filter(order -> order.market.id == marketId)
+                .sorted(Comparator.comparing(order -> order.side))
+                .toList();
+        if (!state.hasRules(RulesVersion.V6)
+                || orders.stream()
+                        .anyMatch(order -> order.isActive() || order.account.getPosition(order.market).lots != 0)) {
+            return;
+        }
+        for (Order order : orders.subList(0, Math.min(orders.size(), 32_768 - state.extraRemovalCount))) {
+            state.extraRemovalCount++;
+            removeOrder(order, order.getVisibleReason());
+        }
+    }
+
     void trimReduceOnlyOrders(Account account, Market market) {
         for (Side side : List.of(Side.BUY, Side.SELL)) {
+            account.findRestingOrders(market)
+                    .filter(order -> order.isReduceOnly && order.side == side && isTrimmedFirst(order))
+                    .toList()
+                    .forEach(order -> removeOrder(order, findLapseReason(order).orElseThrow()));
             List<Order> orders = account.findRestingOrders(market)
                     .filter(order -> order.isReduceOnly && order.side == side)
                     .sorted(Market.getMatchingOrder(side).reversed())

@@ -123,6 +123,7 @@ final class Pricing {
     void changeMode(Market market, MarketMode mode) {
         if (market.mode == MarketMode.DELISTED) {
             fixPrice(market, 0);
+            market.lastPriceTicks = state.hasRules(RulesVersion.V6) ? 0 : market.lastPriceTicks;
         } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
             resumeMarket(market);
             recordMarkSources(market);

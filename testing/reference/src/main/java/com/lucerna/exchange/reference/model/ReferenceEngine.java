@@ -207,10 +207,14 @@ public final class ReferenceEngine implements BatchExecutor {
                 case SetQuoteProtectionDecoder command -> Quoting.setProtection(authorizeTrading(key), command);
                 case ResetQuoteProtectionDecoder command ->
                     Quoting.resetProtection(authorizeTrading(key), command.groupId());
-                case SetLeverageDecoder command ->
-                    margins.setLeverage(authorizeTrading(key), command.marketId(), command.leverage());
-                case SetMarginModeDecoder command ->
-                    margins.setMarginMode(authorizeTrading(key), command.marketId(), command.marginMode());
+                case SetLeverageDecoder command -> {
+                    registry.removeCancelledOrders(authorizeTrading(key), command.marketId());
+                    yield margins.setLeverage(key.account(), command.marketId(), command.leverage());
+                }
+                case SetMarginModeDecoder command -> {
+                    registry.removeCancelledOrders(authorizeTrading(key), command.marketId());
+                    yield margins.setMarginMode(key.account(), command.marketId(), command.marginMode());
+                }
                 case AdjustMarginDecoder command ->
                     ownerRequests.adjustMargin(authorizeTrading(key), command, message, margins);
                 case WithdrawDecoder _, WithdrawOnceDecoder _, TransferDecoder _, CreateKeyDecoder _, DeleteKeyDecoder _

@@ -155,8 +155,7 @@ public final class IsolatedMargin {
         Market market = state.markets.getMarket(MarginSettingRecord.MARKET_ID.get(setting));
         long position = accounts.getPosition(isolatedId, market.id);
         if (PositionRecord.LOTS.get(position) == 0) {
-            settings.table.prepareWrite(setting);
-            MarginSettingRecord.ADDED_MARGIN.set(setting, 0);
+            settings.clearAddedMargin(isolatedId);
         }
         sumOrders(position, market, state.getRules().returnsOrderMargin());
         int lots = PositionRecord.LOTS.get(position);

@@ -97,8 +97,12 @@ public final class Ledger {
             hold.recordFill(trade, PositionRecord.ACCOUNT_ID.get(position), side, fee);
         }
         accounts.addCashKeepingScanLevel(account, realizedPnl - fee);
-        if (closedLots < trade.lots && MarginSettings.isIsolated(PositionRecord.ACCOUNT_ID.get(position))) {
-            state.marginSettings.reduceOrderMargin(PositionRecord.ACCOUNT_ID.get(position), market, Long.MAX_VALUE);
+        int accountId = PositionRecord.ACCOUNT_ID.get(position);
+        if (closedLots < trade.lots && MarginSettings.isIsolated(accountId)) {
+            if (closedLots == Math.abs(oldLots) && state.getRules().clearsAddedMarginAtFlip()) {
+                state.marginSettings.clearAddedMargin(accountId);
+            }
+            state.marginSettings.reduceOrderMargin(accountId, market, Long.MAX_VALUE);
         }
         margin.updateScanLevel(account, Math.min(AccountRecord.SCAN_LEVEL.get(account), ScanLevels.MAX_AFTER_FILL));
         if (kind == FillKind.LIQUIDATION) {
@@ -214,7 +218,7 @@ public final class Ledger {
         if (GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(state.global) != 0) {
             return ResultCode.WITHDRAWALS_PAUSED;
         }
-        ResultCode code = checkDebit(account, amount);
+        ResultCode code = checkDebit(account, amount, /* allowsHalt= */ false);
         if (code != ResultCode.OK) {
             return code;
         }
@@ -237,7 +241,7 @@ public final class Ledger {
     }
 
     ResultCode checkTransfer(long source, long target, long amount) {
-        ResultCode code = checkDebit(source, amount);
+        ResultCode code = checkDebit(source, amount, allowsHalt(target));
         return code == ResultCode.OK && AccountRecord.CASH.get(target) > EngineLimits.BALANCE_LIMIT - amount
                 ? ResultCode.LIMIT_EXCEEDED
                 : code;
@@ -245,7 +249,7 @@ public final class Ledger {
 
     /** Returns the most of {@code freeCash} that the other checks of a transfer allow. */
     long limitTransfer(long source, long target, long freeCash) {
-        return checkDebitState(source) != ResultCode.OK
+        return checkDebitState(source, allowsHalt(target)) != ResultCode.OK
                 ? 0
                 : Math.max(
                         0,
@@ -264,20 +268,26 @@ public final class Ledger {
         recordCredit(amount > 0 ? isolated : holder, Math.abs(amount));
     }
 
-    private ResultCode checkDebit(long account, long amount) {
-        ResultCode code = amount <= 0 ? ResultCode.INVALID_AMOUNT : checkDebitState(account);
+    /** A halted position's notional is not withdrawable, so the rest may back an isolated position as it may a cross one. */
+    private boolean allowsHalt(long target) {
+        return MarginSettings.isIsolated(AccountRecord.ACCOUNT_ID.get(target))
+                && state.getRules().fundsIsolatedBesideNonLiveMarkets();
+    }
+
+    private ResultCode checkDebit(long account, long amount, boolean allowsHalt) {
+        ResultCode code = amount <= 0 ? ResultCode.INVALID_AMOUNT : checkDebitState(account, allowsHalt);
         return code == ResultCode.OK && amount > Math.min(getVaultCash(), margin.computeWithdrawable(account))
                 ? ResultCode.INSUFFICIENT_FUNDS
                 : code;
     }
 
-    private ResultCode checkDebitState(long account) {
+    private ResultCode checkDebitState(long account, boolean allowsHalt) {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
         for (int marketId = 0;
                 (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            if (state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)) {
+            if (!allowsHalt && state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)) {
                 return ResultCode.MARKET_MODE;
             }
         }

@@ -79,6 +79,9 @@ public final class MarketModes {
         state.markets.setMode(market, mode);
         if (wasDelisted) {
             oracle.fixPrice(market, 0);
+            if (state.getRules().clearsLastPriceAtRelisting()) {
+                state.markets.setLastPrice(market, 0);
+            }
         } else if (wasFrozen && mode == MarketMode.OPEN) {
             oracle.unfreezeMark(market);
         }

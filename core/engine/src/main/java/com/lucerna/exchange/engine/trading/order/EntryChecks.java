@@ -149,15 +149,20 @@ public final class EntryChecks {
             return ResultCode.REDUCE_ONLY_WOULD_INCREASE;
         }
         if (isTied
-                && state.openOrders.untriggered.tiedOrders.countOrders(position, request.getSide())
-                        >= EngineLimits.MAX_TIED_ORDERS) {
+                && reachesOrderLimit(
+                        request.accountId,
+                        request.attributes,
+                        state.openOrders.untriggered.tiedOrders.countOrders(position, request.getSide()),
+                        EngineLimits.MAX_TIED_ORDERS)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         int untriggeredCount = PositionRecord.UNTRIGGERED_COUNT.get(position);
         boolean isProtective = request.hasAttribute(OrderRecord.REDUCE_ONLY)
                 && Sides.getReducibleLots(PositionRecord.LOTS.get(position), request.getSide()) > 0
                 && untriggeredCount < EngineLimits.MAX_PROTECTIVE_ORDERS;
-        if (untriggeredCount >= EngineLimits.MAX_UNTRIGGERED_ORDERS || (exceedsMemory(request) && !isProtective)) {
+        if (reachesOrderLimit(
+                        request.accountId, request.attributes, untriggeredCount, EngineLimits.MAX_UNTRIGGERED_ORDERS)
+                || (exceedsMemory(request) && !isProtective)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         return margin.hasPositiveEquity(accounts.getAccount(request.accountId))
@@ -165,6 +170,18 @@ public final class EntryChecks {
                                 accounts.getAccount(state.marginSettings.getHolderId(request.accountId)))
                 ? ResultCode.OK
                 : ResultCode.INSUFFICIENT_MARGIN;
+    }
+
+    /** {@code orderCount} includes cancelled orders, whose removal waits for those of other accounts. */
+    boolean reachesOrderLimit(int accountId, int attributes, int orderCount, int maxCount) {
+        if (orderCount < maxCount) {
+            return false;
+        }
+        int holderId = state.marginSettings.getHolderId(accountId);
+        return (attributes & OrderRecord.REDUCE_ONLY) == 0
+                || !state.getRules().discountsCancelledOrders()
+                || orderCount - maxCount >= EngineLimits.MAX_REPLACEMENT_ORDERS
+                || state.openOrders.voided.findAccountWithCancelledOrders(holderId) != holderId;
     }
 
     /** It applies to existing levels too, or an account could keep open the levels that a smaller one opens for it. */
@@ -209,7 +226,7 @@ public final class EntryChecks {
         int restingCount = 0;
         long order = state.openOrders.findFirstReduceOnly(position, request.getSide());
         for (; order != NO_RECORD; order = state.openOrders.findNextReduceOnly(order)) {
-            restingCount++;
+            restingCount += OrderRemover.isTrimmedFirst(state, order) ? 0 : 1;
         }
         int maxCount =
                 exceedsMemory(request) ? EngineLimits.MAX_PROTECTIVE_ORDERS : EngineLimits.MAX_REDUCE_ONLY_ORDERS;

@@ -1,10 +1,14 @@
 package com.lucerna.exchange.engine.trading.order;
 
+import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Timers;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
@@ -21,8 +25,10 @@ public final class MassCancels {
     private final ExchangeState state;
     private final OrderRemover remover;
     private final CommandResult result;
+    private final StepBudget budget;
 
-    public MassCancels(ExchangeState state, OrderRemover remover, CommandResult result) {
+    public MassCancels(ExchangeState state, OrderRemover remover, CommandResult result, StepBudget budget) {
+        this.budget = budget;
         this.state = state;
         this.remover = remover;
         this.result = result;
@@ -35,6 +41,33 @@ public final class MassCancels {
         result.setValue(remover.voidOrders(
                 accountId, command.marketId(), command.side(), OrderReason.MASS_CANCEL, sparesStops));
         return ResultCode.OK;
+    }
+
+    /**
+     * Removes the holder's orders in a market if it has no position there, and all are cancelled. Each order's account is fixed, so
+     * they would block a change of the margin setting.
+     */
+    public void removeCancelledOrders(int holderId, int marketId) {
+        Market market = state.markets.findMarket(marketId);
+        if (market == null || !state.getRules().discountsCancelledOrders()) {
+            return;
+        }
+        long position = state.marginSettings.getTradingPosition(holderId, marketId);
+        OpenOrders orders = state.openOrders;
+        if (!PositionRecord.hasOpenOrders(position)
+                || PositionRecord.LOTS.get(position) != 0
+                || orders.countUncancelledOrders(position, Sides.BUY)
+                                + orders.countUncancelledOrders(position, Sides.SELL)
+                        > 0) {
+            return;
+        }
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            for (long order;
+                    (order = orders.findOrderAfter(position, side, 0)) != Table.NO_RECORD
+                            && budget.claimExtraRemoval(); ) {
+                remover.removeVoidedOrExpired(order, market);
+            }
+        }
     }
 
     public ResultCode setDeadManSwitch(int accountId, SetDeadManSwitchDecoder command, boolean sparesStops) {

@@ -361,8 +361,12 @@ public final class OrderCommands {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
-        int maxOpenOrders = AccountRecord.getMaxOpenOrders(account);
-        boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account) >= maxOpenOrders
+        int maxOpenOrders = tradingId != holderId && state.getRules().sharesOrderLimitWithHolder()
+                ? Math.min(
+                        AccountRecord.getMaxOpenOrders(accounts.getAccount(holderId)), EngineLimits.MAX_ISOLATED_ORDERS)
+                : AccountRecord.getMaxOpenOrders(account);
+        boolean isFull = entryChecks.reachesOrderLimit(
+                        tradingId, attributes, AccountRecord.OPEN_ORDER_COUNT.get(account), maxOpenOrders)
                 || markets.countOpenOrders() >= EngineLimits.MAX_OPEN_ORDERS;
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || stop.triggerKind != 0))
                 || knownOrders.isFull()

@@ -70,6 +70,9 @@ public final class OrderRemover {
     /** Cuts the position's resting reduce-only orders, least aggressive first, to what it can reduce, and ends the stops of a closed one. */
     void trimPosition(long position, Market market) {
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            for (long order; (order = findLapsedReduceOnly(position, side)) != NO_RECORD; ) {
+                removeVoidedOrExpired(order, market);
+            }
             while (openOrders.findFirstReduceOnly(position, side) != NO_RECORD
                     && trimLastOrder(position, market, side)) {
                 // Each pass removes one order.
@@ -79,6 +82,26 @@ public final class OrderRemover {
             removeTiedOrders(position, market, Sides.BUY);
             removeTiedOrders(position, market, Sides.SELL);
         }
+    }
+
+    /** Returns whether a resting reduce-only order is invalidated or expired, and so must not displace one that can trade. */
+    static boolean isTrimmedFirst(ExchangeState state, long order) {
+        return state.getRules().discountsCancelledOrders()
+                && state.openOrders.isVoidedOrExpired(order, RuleClocks.getEarliestMs(state.global));
+    }
+
+    /** Returns the side's order with the lowest id for which {@link #isTrimmedFirst} holds, or no record. */
+    private long findLapsedReduceOnly(long position, int side) {
+        long firstOrder = NO_RECORD;
+        long order = openOrders.findFirstReduceOnly(position, side);
+        for (; order != NO_RECORD; order = openOrders.findNextReduceOnly(order)) {
+            if (isTrimmedFirst(state, order)
+                    && (firstOrder == NO_RECORD
+                            || OrderRecord.ORDER_ID.get(order) < OrderRecord.ORDER_ID.get(firstOrder))) {
+                firstOrder = order;
+            }
+        }
+        return firstOrder;
     }
 
     private void removeTiedOrders(long position, Market market, int side) {

@@ -2,9 +2,11 @@ package com.lucerna.exchange.engine.trading.order;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
@@ -31,7 +33,18 @@ final class StopRemainders {
                                 PositionRecord.LOTS.get(state.openOrders.getPosition(order)),
                                 OrderRecord.getSide(order))
                         > 0
-                || margin.hasNonLivePosition(state.openOrders.getAccount(order));
+                || margin.hasNonLivePosition(state.openOrders.getAccount(order))
+                || isHolderRestricted(state, margin, order);
+    }
+
+    /** Returns whether a market that will resume withholds cash from the top-up of an isolated order. */
+    private static boolean isHolderRestricted(ExchangeState state, MarginCalculator margin, long order) {
+        if (!MarginSettings.isIsolated(OrderRecord.ACCOUNT_ID.get(order))
+                || !state.getRules().fundsIsolatedBesideNonLiveMarkets()) {
+            return false;
+        }
+        long holder = state.accounts.getAccount(state.knownOrders.getHolderId(order));
+        return margin.hasNonLivePosition(holder) || OutagePrices.hasOutdatedPosition(state, holder);
     }
 
     /** Makes a fired order that is not in the book untriggered again. */

@@ -189,10 +189,15 @@ public final class Liquidator {
                 if (state.getRules().capsPenaltyAtSurplus()) {
                     fullPenalty = Math.clamp(-computeShortfall(), 0, fullPenalty);
                 }
+                long penalty = Math.clamp(equity + trade.computeEquityChange(trade.takerSide), 0, fullPenalty);
+                if (state.getRules().paysRebatesInLiquidations()) {
+                    // A rebate above the penalty would let one owner of both accounts draw on the exchange's cash.
+                    trade.makerFee = Math.max(
+                            trade.computeFee(state.feeTiers.getMakerFeePpm(OrderRecord.ACCOUNT_ID.get(maker), market)),
+                            -Math.clamp(ledger.publishFeeCash(), 0, penalty));
+                }
                 matcher.fillMaker(trade, maker, FillKind.LIQUIDATION, 0);
-                fillAccount(
-                        FillKind.LIQUIDATION,
-                        Math.clamp(equity + trade.computeEquityChange(trade.takerSide), 0, fullPenalty));
+                fillAccount(FillKind.LIQUIDATION, penalty);
             }
         }
         return stepCount;
