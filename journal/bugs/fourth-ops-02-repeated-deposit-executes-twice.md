@@ -1,9 +1,8 @@
 # fourth-ops-02: a deposit that is repeated after an upgrade and an accepted loss executes again
 
-State: open.
+State: fixed.
 
-It remains only for a deposit or funding of which no operator returns any receipt, as with `--deposit-cursor`. The expected failure
-`DepositRecoveryTest.repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt` shows that.
+The last case, in which no operator returns any receipt, is [fixed through the log](r6-k07-deposit-repeats-after-accept-loss.md).
 
 **Found by** an independent model tester, on real processes.
 

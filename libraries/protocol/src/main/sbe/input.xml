@@ -74,6 +74,13 @@
     <field name="amount" id="3" type="int64"/>
     <field name="ownerKey" id="4" type="Bytes32"/>
   </sbe:message>
+  <!-- Names the registry's request that created a deposit, or that funding's first deposit in a batch. The engine ignores it. It lets a
+       registry that has lost the deposit recognize a repetition. -->
+  <sbe:message name="DepositRequestInput" id="117" sinceVersion="5">
+    <field name="depositNumber" id="1" type="int64"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="isFromWallet" id="3" type="Flag"/>
+  </sbe:message>
   <!-- Disconnects every session whose present connection is on this shard. Sent by a shard when it starts, and by
        the leader, before rules version 4, when the lease of a shard expires. -->
   <sbe:message name="ShardLostInput" id="105">

@@ -20,8 +20,12 @@ import javax.net.ssl.SSLContext;
 
 /** The client of the registry's HTTP API. It repeats a request only at another leader. */
 public final class HttpRegistry implements Registry, AutoCloseable {
+    /** The query of a read that accepts a journal which the operators' receipts have not confirmed. */
+    public static final String UNCONFIRMED_QUERY = "unconfirmed";
+
     private final FailoverClient client;
     private String receiptsPath = "receipts";
+    private String readSuffix = "";
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public HttpRegistry(URI baseUri, SSLContext sslContext) {
@@ -60,14 +64,31 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return new HttpRegistry(deployment, RegistryTls.createClientContext(deployment));
     }
 
+    /**
+     * Lets this client read the status, a checkpoint, the clusters and the key changes while the operators are down. Those answers can be
+     * from old disks, and can include entries that are lost later.
+     */
+    public HttpRegistry acceptUnconfirmedReads() {
+        readSuffix = "?" + UNCONFIRMED_QUERY;
+        return this;
+    }
+
     @Override
     public RegistryStatus getStatus() {
-        return client.getResource("status", RegistryStatus.class);
+        return client.getResource("status" + readSuffix, RegistryStatus.class);
     }
 
     @Override
     public List<Deposit> getDeposits(long afterNumber, int limit) {
         return List.of(client.getResource("deposits?after=" + afterNumber + "&limit=" + limit, Deposit[].class));
+    }
+
+    /** A registry of an earlier release has no such route. */
+    @Override
+    public List<Deposit> getDepositsWithRequests(long afterNumber, int limit) {
+        return findResource("requesteddeposits?after=" + afterNumber + "&limit=" + limit, Deposit[].class)
+                .map(List::of)
+                .orElseGet(() -> getDeposits(afterNumber, limit));
     }
 
     @Override
@@ -110,7 +131,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     @Override
     public Optional<CheckpointCertificate> findCheckpoint(long epoch) {
-        return findResource("checkpoints/" + epoch, CheckpointCertificate.class);
+        return findResource("checkpoints/" + epoch + readSuffix, CheckpointCertificate.class);
     }
 
     @Override
@@ -121,7 +142,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     @Override
     public ClusterHistory getClusters() {
-        return client.getResource("clusters", ClusterHistory.class);
+        return client.getResource("clusters" + readSuffix, ClusterHistory.class);
     }
 
     @Override
@@ -186,12 +207,12 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     @Override
     public KeyChanges getKeyChanges() {
-        return findResource("keychanges", KeyChanges.class).orElse(KeyChanges.NONE);
+        return findResource("keychanges" + readSuffix, KeyChanges.class).orElse(KeyChanges.NONE);
     }
 
-    /** Declares that the running registry's journal is complete. The client needs a replica's certificate. */
-    public void confirmJournal() {
-        client.postResource("confirmations", Map.of(), Map.class);
+    /** Offers deposits from the exchange's logs to the next {@link #acceptLoss}. The client needs a replica's certificate. */
+    public DepositLogs.JournalEnd postLoggedDeposits(List<Deposit> deposits) {
+        return client.postResource("loggeddeposits", deposits, DepositLogs.JournalEnd.class);
     }
 
     /** Lets the registry go on without its lost entries, and returns the lines of a report. The client needs a replica's certificate. */

@@ -25,6 +25,11 @@ public interface Registry {
     /** Returns up to {@code limit} deposits with consecutive numbers from {@code afterNumber + 1}. The first is 1. */
     List<Deposit> getDeposits(long afterNumber, int limit);
 
+    /** Like {@link #getDeposits}, with the request of each deposit if the registry tells it. The client needs an operator's certificate. */
+    default List<Deposit> getDepositsWithRequests(long afterNumber, int limit) {
+        return getDeposits(afterNumber, limit);
+    }
+
     /** Returns an account's wallet; an unknown account has an empty one. */
     Wallet getWallet(int accountId);
 

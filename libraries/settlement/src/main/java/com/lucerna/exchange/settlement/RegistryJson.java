@@ -25,7 +25,7 @@ public final class RegistryJson {
             .addMixIn(CheckpointSubmission.class, OptionalPart.class)
             .addMixIn(FundingRequest.class, OptionalSignature.class)
             .addMixIn(OwnerFundingRequest.class, OptionalSignature.class)
-            .addMixIn(Deposit.class, OptionalOwnerKey.class)
+            .addMixIn(Deposit.class, OptionalDepositFields.class)
             .addMixIn(ClusterRecord.class, OptionalSignature.class)
             .addMixIn(Announcement.class, OptionalAdoption.class)
             .addMixIn(Approval.class, OptionalAdoption.class)
@@ -60,11 +60,16 @@ public final class RegistryJson {
         Object part();
     }
 
-    private interface OptionalOwnerKey {
+    private interface OptionalDepositFields {
         @JsonSetter(nulls = Nulls.SET)
         @JsonInclude(JsonInclude.Include.NON_NULL)
         @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
         Object ownerKey();
+
+        @JsonSetter(nulls = Nulls.SET)
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotations.
+        Object request();
     }
 
     private interface OptionalAdoption {

@@ -77,7 +77,10 @@ final class CheckpointTable {
                         RefusalCode.CONFLICTING_CHECKPOINT,
                         "epoch=" + checkpoint.epoch() + " has a different checkpoint");
             }
-            return OptionalInt.empty();
+            // The operators' copies of the journal lack the leaves.
+            if (tables.hasAttachment() || checkpoint.epoch() < getLatestEpoch()) {
+                return OptionalInt.empty();
+            }
         }
         LeafUpload upload = addPages(submission, submittedPages);
         if (upload.findMissingPage().isPresent()) {
@@ -95,14 +98,14 @@ final class CheckpointTable {
         if (checkpoint.rulesVersion() >= BALANCE_RULES_VERSION) {
             tables.putRow("equity_limits", checkpoint.epoch(), equityLimit);
         }
-        if (checkpoint.epoch() > getLatestEpoch()) {
+        if (checkpoint.epoch() >= getLatestEpoch()) {
             tables.setAttachment(upload.getAttachment());
             cachedTree = tree;
         } else {
             checkCoveredByLatest(tree.getLeaves().asList());
         }
         var writer = new CanonicalWriter();
-        certificate.writeTo(writer);
+        registered.orElse(certificate).writeTo(writer);
         tables.putRow("checkpoints", checkpoint.epoch(), writer.toBytes());
         return OptionalInt.empty();
     }

@@ -1,7 +1,11 @@
 package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.settlement.BalanceRequest;
+import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.CreditedDeposits;
+import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -13,12 +17,17 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the evidence in operators' requests to a {@link JournalConfirmation} and a {@link ReceiptQuorum}. The first admits
- * changes, and the second releases the responses to transfers.
+ * Applies one rule to every route: nothing is appended until the operators' receipts confirm the journal ({@link JournalConfirmation}),
+ * and no response leaves until a majority's receipts cover the entries that it shows ({@link ReceiptQuorum}).
  */
 final class ConfirmingRoutes implements Routes {
     static final String ANONYMOUS_SOURCE = "anonymous";
@@ -27,7 +36,11 @@ final class ConfirmingRoutes implements Routes {
     private final JournalConfirmation confirmation;
     private final ReceiptQuorum quorum;
     private final OperatorHistories histories;
+    private final AbandonedBranches branches;
     private final RegistryRoutes routes;
+
+    /** The last history that receipts covered when an operator asked for it. */
+    private @Nullable ClusterHistory coveredClusters;
 
     private record ReadQueue(Object source) {}
 
@@ -36,6 +49,7 @@ final class ConfirmingRoutes implements Routes {
         this.confirmation = confirmation;
         this.quorum = quorum;
         histories = new OperatorHistories(quorum);
+        branches = new AbandonedBranches(registry, confirmation);
         routes = new RegistryRoutes(registry);
     }
 
@@ -48,20 +62,29 @@ final class ConfirmingRoutes implements Routes {
     @SuppressWarnings("FutureReturnValueIgnored") // RequestHandler answers when a returned future completes.
     public Object handleRequest(Object source, String method, URI uri, InputStream body) {
         Optional<PeerIdentity> operator = findPeer(source, PeerIdentity.Role.OPERATOR);
-        switch (RegistryRoutes.formatRoute(method, RegistryRoutes.matchPath(uri))) {
+        String route = RegistryRoutes.formatRoute(method, RegistryRoutes.matchPath(uri));
+        Supplier<Object> handler = () -> routes.handleRequest(method, uri, body);
+        switch (route) {
             case "POST receipts" -> {
                 operator.ifPresent(identity -> histories.addReceiptRequest(identity, uri));
                 return renewReceipt(operator, RegistryRoutes.parseJson(body, JournalReceipt.class));
             }
-            case "POST confirmations" -> {
-                checkRole(source, PeerIdentity.Role.REGISTRY);
-                confirmation.confirmByAdministrator();
-                quorum.waiveReceipts();
-                return Map.of();
+            case "POST journalpages" -> {
+                List<JournalPage> pages = List.of(RegistryRoutes.parseJson(body, JournalPage[].class));
+                operator.ifPresent(identity -> branches.addReturnedPages(identity, pages));
+                return registry.restoreJournal(pages);
             }
             case "POST losses" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
                 return registry.acceptLoss(RegistryRoutes.parseJson(body, CreditedDeposits.class));
+            }
+            case "POST loggeddeposits" -> {
+                checkRole(source, PeerIdentity.Role.REGISTRY);
+                return registry.addLoggedDeposits(List.of(RegistryRoutes.parseJson(body, Deposit[].class)));
+            }
+            case "GET requesteddeposits" -> {
+                checkRole(source, PeerIdentity.Role.OPERATOR);
+                return pollDeposits(operator.orElseThrow(), uri, registry::getDepositsWithRequests);
             }
             case "GET depositreceipts" -> {
                 checkRole(source, PeerIdentity.Role.OPERATOR);
@@ -78,29 +101,37 @@ final class ConfirmingRoutes implements Routes {
             case "GET wallettotals/{id}", "GET fundings/{id}" -> {
                 return new DepositReceipt.Page(0, List.of());
             }
+            // That release asks for these on the thread that renews its receipt, so the refusal must not wait.
+            case "GET clusterreceipts" ->
+                throw RegistryRoutes.createNotFound("this release issues no cluster receipts");
             case "GET leader" -> {
                 return Map.of();
             }
-            case "GET clusters" ->
-                operator.filter(confirmation::addClusterPoll).ifPresent(quorum::addOperatorWithoutReceipts);
-            case "GET deposits" ->
-                operator.ifPresent(leader -> {
-                    confirmation.addDepositCursor(
-                            leader, RegistryRoutes.parsePage(uri).after());
-                    quorum.setLeaderGeneration(leader.generation());
-                });
+            case "GET clusters" -> {
+                if (operator.isPresent()) {
+                    return pollClusters(operator.get());
+                }
+            }
+            case "GET deposits" -> {
+                if (operator.isPresent()) {
+                    return pollDeposits(operator.get(), uri, registry::getDeposits);
+                }
+            }
             case "POST deposits", "POST claims", "POST fundings", "POST ownerfundings", "POST ownerdeposits" -> {
                 admitTransfer(operator.isEmpty());
-                Object response = routes.handleRequest(method, uri, body);
-                // A repetition waits too, because the entry of its first attempt may still lack receipts.
-                return quorum.awaitCoverage().thenApply(_ -> response);
+                return answerOnceCovered(handler, registry::getEntryCount, ReceiptQuorum.Purpose.TRANSFER);
             }
-            case "POST checkpoints", "POST aborts" -> {
+            case "POST checkpoints", "POST aborts", "POST approvals", "POST announcements", "POST keychanges" -> {
+                if (route.equals("POST keychanges")) {
+                    checkRole(source, PeerIdentity.Role.OPERATOR);
+                }
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
-                operator.ifPresent(histories::checkMayPost);
+                if (route.equals("POST checkpoints") || route.equals("POST aborts")) {
+                    operator.ifPresent(histories::checkMayPost);
+                }
+                return answerOnceCovered(handler, () -> findShownCount(route), ReceiptQuorum.Purpose.OTHER_CHANGE);
             }
-            case "POST approvals", "POST announcements" ->
-                confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
+            // A balance proof names its signed epoch, so it is true on any disk.
             case "POST balanceproofs" -> {
                 if (findPeer(source, PeerIdentity.Role.GATEWAY).isPresent()) {
                     return registry.getBalances()
@@ -108,6 +139,7 @@ final class ConfirmingRoutes implements Routes {
                                     .accountId())
                             .orElseThrow(RegistryRoutes::createMissingBalance);
                 }
+                return handler.get();
             }
             case "GET balancepages/{id}" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
@@ -117,14 +149,81 @@ final class ConfirmingRoutes implements Routes {
                         .findPart(RegistryRoutes.parsePage(uri).after(), firstPageIndex)
                         .orElseThrow(() -> RegistryRoutes.createNotFound("the leader has no later balances"));
             }
-            case "GET journalpages/{id}", "POST balancepages" -> checkRole(source, PeerIdentity.Role.OPERATOR);
-            case "POST keychanges" -> {
+            case "GET journalpages/{id}", "POST balancepages" -> {
                 checkRole(source, PeerIdentity.Role.OPERATOR);
-                confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, false);
+                return handler.get();
             }
             default -> {}
         }
-        return routes.handleRequest(method, uri, body);
+        // Any other request that is no GET names no route.
+        return !method.equals("GET") || HttpRegistry.UNCONFIRMED_QUERY.equals(uri.getRawQuery())
+                ? handler.get()
+                : answerRead(route, handler);
+    }
+
+    /** The read follows the confirmation, because entries can return until then. */
+    private CompletableFuture<Object> answerRead(String route, Supplier<Object> handler) {
+        Supplier<CompletableFuture<Object>> read = () -> {
+            confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, /* canWait= */ false);
+            return answerOnceCovered(handler, () -> findShownCount(route), ReceiptQuorum.Purpose.READ);
+        };
+        return !confirmation.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)
+                ? quorum.awaitCoverage(0, ReceiptQuorum.Purpose.READ)
+                        .exceptionally(_ -> null)
+                        .thenComposeAsync(_ -> read.get(), Thread::startVirtualThread)
+                : read.get();
+    }
+
+    /** Returns the count of entries on which a response depends. Checkpoints need not wait for later transfers. */
+    private long findShownCount(String route) {
+        return switch (route) {
+            case "GET clusters" -> registry.getLastChange("clusters");
+            case "GET checkpoints", "GET checkpoints/{id}", "GET proofs/{id}", "POST checkpoints" ->
+                registry.getLastChange("clusters", "checkpoints");
+            default -> registry.getEntryCount();
+        };
+    }
+
+    /** A refusal and a repetition wait too, because they can result from an entry that lacks receipts. */
+    private CompletableFuture<Object> answerOnceCovered(
+            Supplier<Object> handler, LongSupplier shownCount, ReceiptQuorum.Purpose purpose) {
+        CompletableFuture<Object> response = new CompletableFuture<>();
+        try {
+            response.complete(handler.get());
+        } catch (RegistryRefusalException e) {
+            response.completeExceptionally(e);
+        }
+        return quorum.awaitCoverage(shownCount.getAsLong(), purpose).thenCompose(_ -> response);
+    }
+
+    /** An operator polls on the thread that renews its receipt, so it gets the covered history at once instead of waiting. */
+    private ClusterHistory pollClusters(PeerIdentity operator) {
+        if (confirmation.addClusterPoll(operator)) {
+            quorum.addOperatorWithoutReceipts(operator);
+        }
+        confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, /* canWait= */ false);
+        return findCoveredClusters()
+                .orElseThrow(() -> new RegistryUnavailableException(
+                        "no majority of the operators has stored a receipt since this replica leads"));
+    }
+
+    private synchronized Optional<ClusterHistory> findCoveredClusters() {
+        ClusterHistory clusters = registry.getClusters();
+        if (quorum.isCovered(findShownCount("GET clusters"), ReceiptQuorum.Purpose.READ)) {
+            coveredClusters = clusters;
+        }
+        return Optional.ofNullable(coveredClusters);
+    }
+
+    /** Like {@link #pollClusters}, it returns only what is covered. */
+    private List<Deposit> pollDeposits(PeerIdentity leader, URI uri, BiFunction<Long, Integer, List<Deposit>> reader) {
+        RegistryRoutes.Page page = RegistryRoutes.parsePage(uri);
+        confirmation.addDepositCursor(leader, page.after());
+        quorum.setLeaderGeneration(leader.generation());
+        long coveredNumber = quorum.findCoveredDepositNumber();
+        return reader.apply(page.after(), page.limit()).stream()
+                .filter(deposit -> deposit.number() <= coveredNumber)
+                .toList();
     }
 
     /** A write can wait for the operators' receipts, or behind writes that do. So a source's other requests have their own queue. */
@@ -150,7 +249,15 @@ final class ConfirmingRoutes implements Routes {
 
     /** An unconfirmed registry issues no receipt, because that would confirm an old journal after the next start. */
     private JournalReceipt renewReceipt(Optional<PeerIdentity> operator, JournalReceipt earlier) {
-        operator.ifPresent(confirmation::addReceiptRequest);
+        operator.ifPresent(identity -> {
+            confirmation.addReceiptRequest(identity);
+            if (registry.provesLoss(earlier)) {
+                branches.addLostReceipt(identity, earlier);
+            } else {
+                confirmation.addReceipt(identity, earlier);
+            }
+            branches.abandonLostReceipt();
+        });
         JournalReceipt current;
         try {
             current = registry.renewReceipt(earlier);
@@ -159,7 +266,6 @@ final class ConfirmingRoutes implements Routes {
                     ? new RegistryUnavailableException(e.getMessage() + "; " + DepositReceipts.RETURN_SIGNAL)
                     : e;
         }
-        operator.ifPresent(identity -> confirmation.addReceipt(identity, earlier));
         if (!confirmation.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)) {
             return earlier;
         }

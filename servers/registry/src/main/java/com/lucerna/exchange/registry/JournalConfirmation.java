@@ -4,7 +4,6 @@ import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.JournalReceipt;
-import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.HashMap;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the journal that a leader started with is known to be complete. Every replica may be old, so only the
- * operators' evidence or the administrator ends that check. The clock only limits waits and delays the alarm. Thread-safe.
+ * operators' evidence ends that check. The clock only limits waits and delays the alarm. Thread-safe.
  */
 final class JournalConfirmation {
     private static final Logger LOGGER = LoggerFactory.getLogger(JournalConfirmation.class);
@@ -39,13 +38,13 @@ final class JournalConfirmation {
     /** The stages in ascending order. */
     enum Stage {
         UNCONFIRMED,
-        /** The journal holds what a cluster's receipts cover. Changes that move no money need no leader. */
+        /** The journal holds what a cluster's receipts cover. Requests that move no money need no leader. */
         RECEIPTS_MATCH,
         /** The journal also holds every deposit that this cluster's leader has credited. */
         COMPLETE
     }
 
-    private final Registry registry;
+    private final SqliteRegistry registry;
     private final Digest secret;
     private final NanoClock clock;
 
@@ -66,7 +65,7 @@ final class JournalConfirmation {
     /** Null until a wait for evidence has timed out. */
     private volatile @Nullable Long lastTimeoutNs;
 
-    JournalConfirmation(Registry registry, Digest secret, NanoClock clock) {
+    JournalConfirmation(SqliteRegistry registry, Digest secret, NanoClock clock) {
         this.registry = registry;
         this.secret = secret;
         this.clock = clock;
@@ -75,11 +74,6 @@ final class JournalConfirmation {
     /** Records that the registry has caught up. */
     void markStarted() {
         startNs = clock.nanoTime();
-    }
-
-    /** Records that the exchange is new, so that no earlier entry exists. */
-    synchronized void markNewJournal() {
-        stage = Stage.COMPLETE;
     }
 
     /** Records that the journal was imported from a release that issued no receipts, so that none can be required. */
@@ -109,31 +103,22 @@ final class JournalConfirmation {
 
     /** Only an active leader requests deposits, and it requests those after the last one that its engine has credited. */
     synchronized void addDepositCursor(PeerIdentity leader, long cursor) {
-        if (stage != Stage.COMPLETE) {
-            depositCursorsByGeneration.merge(leader.generation(), cursor, Math::max);
-        }
+        depositCursorsByGeneration.merge(leader.generation(), cursor, Math::max);
     }
 
-    /** Replaces the missing evidence. It throws if the evidence at hand proves a loss. */
-    synchronized void confirmByAdministrator() {
-        Optional<String> loss = describeLostDeposits();
-        if (loss.isPresent()) {
-            throw new RegistryUnavailableException(loss.get());
-        }
-        LOGGER.warn("the administrator has confirmed the journal at stage={}", stage);
-        stage = Stage.COMPLETE;
-    }
-
-    boolean hasReached(Stage requiredStage) {
+    /** No stage holds while a leader has credited a deposit that the journal lacks. */
+    synchronized boolean hasReached(Stage requiredStage) {
         if (stage != Stage.COMPLETE) {
             updateStage();
         }
-        return stage.compareTo(requiredStage) >= 0;
+        return stage.compareTo(requiredStage) >= 0 && describeLostDeposits().isEmpty();
     }
 
     /** Throws unless the stage is reached. An operator's request does not wait, because the operator repeats it. */
     void requireStage(Stage requiredStage, boolean canWait) {
-        if (!waitForEvidence(() -> hasReached(requiredStage), canWait)) {
+        if (!waitForEvidence(
+                () -> hasReached(requiredStage),
+                canWait && registry.findLostReceipt().isEmpty())) {
             throw new RegistryUnavailableException(describeMissingEvidence());
         }
     }
@@ -175,7 +160,7 @@ final class JournalConfirmation {
     }
 
     private synchronized void updateStage() {
-        ClusterHistory history = registry.getClusters();
+        ClusterHistory history = registry.readClusters();
         for (ClusterDescription cluster : List.of(history.getConfirmedCluster(), findActiveCluster(history))) {
             if (stage != Stage.COMPLETE && hasEnoughWitnesses(cluster)) {
                 stage = Stage.RECEIPTS_MATCH;
@@ -211,7 +196,7 @@ final class JournalConfirmation {
     }
 
     private Optional<String> describeLostDeposits() {
-        long lastNumber = registry.getStatus().lastDepositNumber();
+        long lastNumber = registry.readLastDepositNumber();
         return depositCursorsByGeneration.values().stream()
                 .max(Long::compare)
                 .filter(cursor -> cursor > lastNumber)
@@ -232,8 +217,7 @@ final class JournalConfirmation {
                                 .map(PeerIdentity::formatCommonName)
                                 .toList();
         return describeLostDeposits()
-                .orElse(
-                        "the registry's journal is not confirmed since its leader started: " + missingEvidence
-                                + ". Start the operators, or run 'lucerna registry --confirm-journal' if the registry's disks are not old");
+                .orElse("the registry's journal is not confirmed since its leader started: " + missingEvidence
+                        + ". Start the operators");
     }
 }

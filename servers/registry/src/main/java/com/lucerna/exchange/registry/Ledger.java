@@ -77,8 +77,24 @@ final class Ledger {
     List<Deposit> getDeposits(long afterNumber, int limit) {
         checkRange("limit", limit, 1, Registry.MAX_PAGE_LENGTH);
         return tables.queryRows(
-                Ledger::mapDeposit,
+                row -> mapDeposit(row, null),
                 "SELECT number, account_id, amount, owner_key FROM deposits LEFT JOIN owners USING (account_id) WHERE number > ? ORDER BY number LIMIT ?",
+                afterNumber,
+                limit);
+    }
+
+    /** A deposit without a wallet's request belongs to the first funding that ends at or after it. */
+    List<Deposit> getDepositsWithRequests(long afterNumber, int limit) {
+        checkRange("limit", limit, 1, Registry.MAX_PAGE_LENGTH);
+        return tables.queryRows(
+                row -> mapDeposit(
+                        row, row.getObject(5) == null ? null : new Deposit.Request(row.getLong(5), row.getBoolean(6))),
+                """
+                SELECT number, account_id, amount, owner_key,
+                    coalesce(deposits.request_id, (SELECT fundings.request_id FROM fundings WHERE last_deposit_number >= number
+                        ORDER BY last_deposit_number, fundings.rowid LIMIT 1)),
+                    deposits.request_id IS NOT NULL
+                FROM deposits LEFT JOIN owners USING (account_id) WHERE number > ? ORDER BY number LIMIT ?""",
                 afterNumber,
                 limit);
     }
@@ -310,9 +326,13 @@ final class Ledger {
         return total + amount;
     }
 
-    private static Deposit mapDeposit(ResultSet row) throws SQLException {
+    private static Deposit mapDeposit(ResultSet row, Deposit.@Nullable Request request) throws SQLException {
         byte[] ownerKey = row.getBytes(4);
         return new Deposit(
-                row.getLong(1), row.getInt(2), row.getLong(3), ownerKey == null ? null : new VerifyingKey(ownerKey));
+                row.getLong(1),
+                row.getInt(2),
+                row.getLong(3),
+                ownerKey == null ? null : new VerifyingKey(ownerKey),
+                request);
     }
 }

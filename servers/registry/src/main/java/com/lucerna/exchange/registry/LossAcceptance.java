@@ -11,7 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Gives up the entries that no replica and no operator has, without reusing their deposit numbers. */
-record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, DepositReceipts depositReceipts) {
+record LossAcceptance(
+        JournaledTables tables,
+        Ledger ledger,
+        Receipts receipts,
+        DepositReceipts depositReceipts,
+        LoggedDeposits loggedDeposits) {
     private static final int ESTIMATED_LOST_OWNER_COUNT = 50_000;
 
     List<String> acceptLoss(CreditedDeposits credited) {
@@ -22,6 +27,8 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, 
         JournalReceipt original = tables.computeReadOnly(receipts::createReceipt);
         checkLoss(credited, lost, original);
         depositReceipts.restoreDeposits();
+        checkLogsComplete(credited, lost);
+        long unrequestedCount = loggedDeposits.restoreDeposits();
         JournalReceipt present = tables.computeReadOnly(receipts::createReceipt);
         CreditedDeposits target = credited.depositCursor() > lost.lastDepositNumber()
                 ? credited
@@ -37,11 +44,11 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, 
             });
         }
         tables.computeInTransaction(() -> {
-            // An entry assigns at most one id. Only a receipt that covers every credited deposit, and follows every
-            // earlier
-            // loss, counts all lost entries.
-            boolean isCounted = !lost.equals(JournalReceipt.NONE)
-                    && lost.lastDepositNumber() >= credited.depositCursor()
+            // An entry assigns at most one id. Only a receipt that is beyond the journal's end, covers every credited
+            // deposit,
+            // and follows every earlier loss, counts all lost entries.
+            boolean isCounted = lost.entryCount() > original.entryCount()
+                    && lost.lastDepositNumber() >= Math.max(credited.depositCursor(), present.lastDepositNumber())
                     && lost.lossCount() == original.lossCount();
             new OwnerTable(tables)
                     .skipIds(Math.max(0, lost.entryCount() - original.entryCount())
@@ -53,6 +60,11 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, 
         if (present.lastDepositNumber() > original.lastDepositNumber()) {
             report.add("restored deposit_numbers=" + (original.lastDepositNumber() + 1) + ".."
                     + present.lastDepositNumber() + ": their wallets are debited, and a repetition has no effect.");
+        }
+        if (unrequestedCount > 0) {
+            report.add("deposit_count=" + unrequestedCount
+                    + " of these were logged without their request, as before rules version 6: no wallet is debited for them,"
+                    + " and a repetition executes again.");
         }
         if (target.depositCursor() > present.lastDepositNumber()) {
             report.add("NOT restored deposit_numbers=" + (present.lastDepositNumber() + 1) + ".."
@@ -67,13 +79,26 @@ record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, 
         return report;
     }
 
+    /** A deposit that is not restored can execute twice, so only explicit totals give it up. */
+    private void checkLogsComplete(CreditedDeposits credited, JournalReceipt lost) {
+        long loggedNumber = loggedDeposits.findLastNumber(tables.computeReadOnly(ledger::getLastDepositNumber));
+        if (credited.equals(CreditedDeposits.NONE) && loggedNumber < lost.lastDepositNumber()) {
+            throw createRefusal("no log has deposit_number=" + (loggedNumber + 1)
+                    + "; name an archive or a backup that has it with --log, or give up the deposits from that number on with"
+                    + " --deposit-cursor " + lost.lastDepositNumber() + " --deposited-total "
+                    + Decimals.toCashAmount(lost.depositedTotal()).toPlainString());
+        }
+    }
+
     private void checkLoss(CreditedDeposits credited, JournalReceipt lost, JournalReceipt present) {
         RequestChecks.checkRange("depositCursor", credited.depositCursor(), 0, Ledger.MAX_TOTAL);
         RequestChecks.checkRange("depositedTotal", credited.depositedTotal(), 0, Ledger.MAX_TOTAL);
         long missingCount = credited.depositCursor() - present.lastDepositNumber();
 
-        if (missingCount <= 0 && lost.equals(JournalReceipt.NONE)) {
-            throw createRefusal("no receipt shows that the registry has lost entries");
+        if (missingCount <= 0
+                && lost.equals(JournalReceipt.NONE)
+                && loggedDeposits.findLastNumber(present.lastDepositNumber()) == present.lastDepositNumber()) {
+            throw createRefusal("no receipt and no log shows that the registry has lost entries");
         }
         if (missingCount > 0
                 && (missingCount > Integer.MAX_VALUE

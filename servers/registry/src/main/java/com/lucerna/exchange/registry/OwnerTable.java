@@ -32,13 +32,26 @@ record OwnerTable(JournaledTables tables) {
 
     int addOwner(VerifyingKey ownerKey, boolean isFromFaucet) {
         long accountId = getLastAccountId() + 1;
-        long maxId = isFromFaucet ? Limits.FIRST_OWNER_KEY_ID + MAX_FAUCET_OWNER_COUNT - 1 : Limits.LAST_OWNER_KEY_ID;
-        if (accountId > maxId) {
+        if (accountId > Limits.LAST_OWNER_KEY_ID) {
             throw new RegistryRefusalException(
-                    RefusalCode.SUPPLY_LIMIT, "all account ids up to " + maxId + " are assigned");
+                    RefusalCode.SUPPLY_LIMIT, "all account ids up to " + Limits.LAST_OWNER_KEY_ID + " are assigned");
+        }
+        // Skipped ids do not count. The first test spares the count of the rows while no id is that high.
+        if (isFromFaucet
+                && accountId >= Limits.FIRST_OWNER_KEY_ID + MAX_FAUCET_OWNER_COUNT
+                && tables.queryLong("SELECT count(*) FROM owners") >= MAX_FAUCET_OWNER_COUNT) {
+            throw new RegistryRefusalException(
+                    RefusalCode.SUPPLY_LIMIT, "the faucet admits no owner after ownerCount=" + MAX_FAUCET_OWNER_COUNT);
         }
         tables.putRow("owners", accountId, ownerKey.toBytes());
         return (int) accountId;
+    }
+
+    /** Restores a lost assignment, unless the key or the id has another. */
+    void restoreOwner(int accountId, VerifyingKey ownerKey) {
+        if (findOwnerKey(accountId).isEmpty() && findAccountId(ownerKey).isEmpty()) {
+            tables.putRow("owners", accountId, ownerKey.toBytes());
+        }
     }
 
     /** Keeps the ids that lost entries may have assigned from other keys, because the engine may have opened those accounts. */

@@ -25,6 +25,9 @@ import org.agrona.concurrent.NanoClock;
 final class ReceiptQuorum {
     /** Clients allow 30 s for a change, of which the wait for the operators after a start may take 15 s. */
     static final Duration COVERAGE_TIMEOUT = Duration.ofSeconds(10);
+    /** Clients allow 5 s for a read. */
+    private static final Duration MAX_READ_TIMEOUT = Duration.ofSeconds(4);
+
     /** An operator renews its receipt every 200 ms. A shorter pause of a majority delays transfers, and refuses none. */
     private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -39,12 +42,19 @@ final class ReceiptQuorum {
     private final Map<PeerIdentity, Coverage> coverages = new HashMap<>();
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private int leaderGeneration;
-    private boolean isWaived;
 
     /** An operator has shown at {@code timeNs} that it has stored its latest receipt, which is for {@code entryCount} entries. */
-    private record Coverage(long entryCount, long timeNs) {}
+    private record Coverage(long entryCount, long lastDepositNumber, long timeNs) {}
 
-    private record Waiter(long entryCount, CompletableFuture<Void> future) {}
+    private record Waiter(long entryCount, Purpose purpose, CompletableFuture<Void> future) {}
+
+    enum Purpose {
+        /** During an upgrade it needs both clusters, because the pending one can take over without the registry. */
+        TRANSFER,
+        /** Needs only the active cluster, so that this can register checkpoints and an abort if the pending one fails. */
+        OTHER_CHANGE,
+        READ
+    }
 
     ReceiptQuorum(SqliteRegistry registry, NanoClock clock, Duration coverageTimeout) {
         this.registry = registry;
@@ -57,14 +67,14 @@ final class ReceiptQuorum {
     synchronized void addRenewal(PeerIdentity operator, JournalReceipt presented, JournalReceipt issued) {
         JournalReceipt previous = issuedReceipts.put(operator, issued);
         if (presented.equals(issued) || presented.equals(previous)) {
-            addCoverage(operator, presented.entryCount());
+            addCoverage(operator, presented.entryCount(), presented.lastDepositNumber());
         }
     }
 
     /** Counts an operator of release 0.1.0, which stores no receipts and would otherwise stop every transfer. */
     synchronized void addOperatorWithoutReceipts(PeerIdentity operator) {
         if (!issuedReceipts.containsKey(operator)) {
-            addCoverage(operator, registry.getEntryCount());
+            addCoverage(operator, registry.getEntryCount(), registry.readLastDepositNumber());
         }
     }
 
@@ -72,31 +82,25 @@ final class ReceiptQuorum {
         leaderGeneration = generation;
     }
 
-    /** Lets transfers go on without receipts until a majority has returned. */
-    synchronized void waiveReceipts() {
-        isWaived = true;
-        coverages.clear();
-    }
-
     /** Returns whether a new entry can be expected to get its receipts. */
     synchronized boolean isAvailable() {
-        return isWaived || listSilentOperators().isEmpty();
+        return listSilentOperators().isEmpty();
     }
 
     /** Returns the operators that have stored no receipt lately, in each required cluster that lacks a majority without them. */
     synchronized List<String> listSilentOperators() {
-        return listMissingOperators(listRequiredClusters(registry.getClusters()), this::isRecent);
+        return listMissingOperators(listRequiredClusters(registry.getClusters(), Purpose.TRANSFER), this::isRecent);
     }
 
     /** Returns nothing while the registry answers no request, which has an alarm of its own. */
     synchronized Optional<String> findAlarm() {
         long oldestTimeNs = clock.nanoTime() - ALARM_DELAY_NS;
-        if (isWaived || oldestTimeNs - startNs < 0) {
+        if (oldestTimeNs - startNs < 0) {
             return Optional.empty();
         }
         try {
             return Optional.of(listMissingOperators(
-                            listRequiredClusters(registry.getClusters()),
+                            listRequiredClusters(registry.getClusters(), Purpose.TRANSFER),
                             coverage -> coverage.timeNs() - oldestTimeNs > 0))
                     .filter(missing -> !missing.isEmpty())
                     .map(
@@ -119,29 +123,46 @@ final class ReceiptQuorum {
         return listMissingOperators(clusters, this::isRecent).isEmpty();
     }
 
-    /** Completes once receipts cover the present end of the journal, or with a {@link RegistryUnavailableException}. */
-    synchronized CompletableFuture<Void> awaitCoverage() {
-        long entryCount = registry.getEntryCount();
-        if (isWaived || isCovered(registry.getClusters(), entryCount)) {
+    synchronized boolean isCovered(long entryCount, Purpose purpose) {
+        return listOperatorsBehind(registry.readClusters(), entryCount, purpose).isEmpty();
+    }
+
+    /** Returns the last deposit that an engine may credit. */
+    synchronized long findCoveredDepositNumber() {
+        List<ClusterDescription> clusters = listRequiredClusters(registry.readClusters(), Purpose.TRANSFER);
+        return coverages.values().stream()
+                .mapToLong(Coverage::lastDepositNumber)
+                .filter(number -> listMissingOperators(clusters, coverage -> coverage.lastDepositNumber() >= number)
+                        .isEmpty())
+                .max()
+                .orElse(0);
+    }
+
+    /** Completes once receipts cover {@code entryCount} entries, or with a {@link RegistryUnavailableException}. */
+    synchronized CompletableFuture<Void> awaitCoverage(long entryCount, Purpose purpose) {
+        if (isCovered(entryCount, purpose)) {
             return CompletableFuture.completedFuture(null);
         }
         var future = new CompletableFuture<Void>();
-        waiters.add(new Waiter(entryCount, future));
-        return future.orTimeout(coverageTimeout.toNanos(), TimeUnit.NANOSECONDS).exceptionally(_ -> {
+        waiters.add(new Waiter(entryCount, purpose, future));
+        long timeoutMs = purpose == Purpose.READ
+                ? Math.min(coverageTimeout.toMillis(), MAX_READ_TIMEOUT.toMillis())
+                : coverageTimeout.toMillis();
+        return future.orTimeout(timeoutMs, TimeUnit.MILLISECONDS).exceptionally(_ -> {
             waiters.removeIf(waiter -> waiter.future().isDone());
-            throw new RegistryUnavailableException(
-                    "the transfer is not confirmed: no majority of the operators has stored a receipt for entryCount="
-                            + entryCount + " within timeoutMs=" + coverageTimeout.toMillis());
+            throw new RegistryUnavailableException("the " + (purpose == Purpose.TRANSFER ? "transfer" : "journal")
+                    + " is not confirmed: no majority of the operators has stored a receipt for entryCount="
+                    + entryCount + " within timeoutMs=" + timeoutMs);
         });
     }
 
-    private void addCoverage(PeerIdentity operator, long entryCount) {
-        coverages.put(operator, new Coverage(entryCount, clock.nanoTime()));
-        isWaived = isWaived && !listSilentOperators().isEmpty();
+    private void addCoverage(PeerIdentity operator, long entryCount, long lastDepositNumber) {
+        coverages.put(operator, new Coverage(entryCount, lastDepositNumber, clock.nanoTime()));
         if (!waiters.isEmpty()) {
             ClusterHistory history = registry.getClusters();
-            waiters.removeIf(waiter ->
-                    isCovered(history, waiter.entryCount()) && waiter.future().complete(null));
+            waiters.removeIf(waiter -> listOperatorsBehind(history, waiter.entryCount(), waiter.purpose())
+                            .isEmpty()
+                    && waiter.future().complete(null));
         }
     }
 
@@ -149,9 +170,9 @@ final class ReceiptQuorum {
         return clock.nanoTime() - coverage.timeNs() < CONTACT_TIMEOUT_NS;
     }
 
-    private boolean isCovered(ClusterHistory history, long entryCount) {
-        return listMissingOperators(listRequiredClusters(history), coverage -> coverage.entryCount() >= entryCount)
-                .isEmpty();
+    private List<String> listOperatorsBehind(ClusterHistory history, long entryCount, Purpose purpose) {
+        return listMissingOperators(
+                listRequiredClusters(history, purpose), coverage -> coverage.entryCount() >= entryCount);
     }
 
     private List<String> listMissingOperators(List<ClusterDescription> clusters, Predicate<Coverage> isSufficient) {
@@ -168,10 +189,11 @@ final class ReceiptQuorum {
                 .toList();
     }
 
-    /** Returns the clusters that may confirm the journal after the next start. A pending one can take over without the registry. */
-    private List<ClusterDescription> listRequiredClusters(ClusterHistory history) {
+    /** Returns the clusters that may confirm the journal after the next start. */
+    private List<ClusterDescription> listRequiredClusters(ClusterHistory history, Purpose purpose) {
         return history.findPending()
                 .map(record -> record.announcement().cluster())
+                .filter(pending -> purpose == Purpose.TRANSFER || pending.generation() == leaderGeneration)
                 .map(pending -> pending.generation() == leaderGeneration
                         ? List.of(pending)
                         : List.of(history.getConfirmedCluster(), pending))

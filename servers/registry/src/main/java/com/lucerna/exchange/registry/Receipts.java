@@ -56,14 +56,23 @@ final class Receipts {
         tables.putRow("accepted_losses", Math.max(receipt.lossCount(), getLossCount()) + 1);
     }
 
+    /** Voids only {@code receipt}, whose last entries nobody was shown. */
+    void abandonReceipt(JournalReceipt receipt) {
+        tables.putRow("abandoned_receipts", receipt.tag().toString());
+    }
+
     /** A void receipt still protects its deposit numbers: its operator may have been down when the loss was accepted. */
-    private boolean provesLoss(JournalReceipt receipt) {
+    boolean provesLoss(JournalReceipt receipt) {
         return receipt.entryCount() > 0
                 && (receipt.entryCount() > tables.getEntryCount()
                         || receipt.hashPrefix() != tables.getHashPrefix(receipt.entryCount()))
                 && receipt.verifyTag(secret)
                 && (receipt.lossCount() >= getLossCount()
-                        || receipt.lastDepositNumber() > ledger.getLastDepositNumber());
+                        || receipt.lastDepositNumber() > ledger.getLastDepositNumber())
+                && tables.queryLong(
+                                "SELECT count(*) FROM abandoned_receipts WHERE tag = ?",
+                                receipt.tag().toString())
+                        == 0;
     }
 
     long getLossCount() {

@@ -23,6 +23,7 @@ import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositLogs;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -47,6 +48,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The registry itself. Each call is one transaction; it starts no thread and reads no clock. */
 public final class SqliteRegistry implements Registry, AutoCloseable {
@@ -62,6 +64,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     private final KeyTable keys;
     private final Receipts receipts;
     private final DepositReceipts depositReceipts;
+    private final LoggedDeposits loggedDeposits;
     private final BalanceStore balances;
     private final Journal journal;
     private volatile boolean hasCaughtUp;
@@ -83,6 +86,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         keys = new KeyTable(tables);
         balances = new BalanceStore(epoch -> computeReadOnly(() -> checkpoints.findCommitment(epoch)));
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
+        loggedDeposits = new LoggedDeposits(tables, ledger);
         depositReceipts = new DepositReceipts(tables, ledger, genesis.walletMasterSecret());
     }
 
@@ -136,13 +140,57 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return tables.getEntryCount();
     }
 
+    /** Returns the count of entries up to the last one that changed any of {@code tableNames}. */
+    long getLastChange(String... tableNames) {
+        return Stream.of(tableNames).mapToLong(tables::getLastChange).max().orElse(0);
+    }
+
+    /** Like {@link #getClusters}, but it also answers while a receipt proves a loss. */
+    ClusterHistory readClusters() {
+        if (!hasTotals) {
+            throw new RegistryUnavailableException(RegistryUnavailableException.LOST_ENTRIES);
+        }
+        return tables.computeReadOnly(clusters::getHistory);
+    }
+
+    /** Also answers while a receipt proves a loss. */
+    long readLastDepositNumber() {
+        return tables.computeReadOnly(ledger::getLastDepositNumber);
+    }
+
+    /** Returns whether {@code receipt} is for entries that the journal lacks. */
+    boolean provesLoss(JournalReceipt receipt) {
+        return tables.computeReadOnly(() -> receipts.provesLoss(receipt));
+    }
+
+    /** Returns whether {@code pages} continue another branch than the journal's. */
+    boolean isOfOtherBranch(List<JournalPage> pages) {
+        return decodeEntries(pages).stream().anyMatch(tables::isOfOtherBranch);
+    }
+
+    /** Lets the registry go on without the entries of {@code receipt}, which a majority of the operators must lack. */
+    void abandonReceipt(JournalReceipt receipt) {
+        tables.computeInTransaction(() -> {
+            receipts.abandonReceipt(receipt);
+            return true;
+        });
+    }
+
     /**
      * Lets the registry go on without the entries of {@link #findLostReceipt} and the {@code credited} deposits, and returns the lines
      * of a report. An interrupted call can be repeated.
      */
     public List<String> acceptLoss(CreditedDeposits credited) {
         checkCaughtUp();
-        return new LossAcceptance(tables, ledger, receipts, depositReceipts).acceptLoss(credited);
+        return new LossAcceptance(tables, ledger, receipts, depositReceipts, loggedDeposits).acceptLoss(credited);
+    }
+
+    /** Keeps {@code deposits} in memory for the next {@link #acceptLoss}. */
+    public DepositLogs.JournalEnd addLoggedDeposits(List<Deposit> deposits) {
+        checkCaughtUp();
+        loggedDeposits.addDeposits(deposits);
+        return tables.computeReadOnly(
+                () -> new DepositLogs.JournalEnd(ledger.getLastDepositNumber(), checkpoints.getLatestEpoch()));
     }
 
     DepositReceipt.Page getDepositReceipts(long afterNumber) {
@@ -180,12 +228,16 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     public long restoreJournal(List<JournalPage> pages) {
         checkCaughtUp();
         if (lacksFirstEntries() || findLostReceipt().isPresent()) {
-            tables.restoreEntries(pages.stream()
-                    .filter(page -> page.verifyTag(genesis.walletMasterSecret()))
-                    .flatMap(page -> new CanonicalReader(page.entries()).readList(JournalEntry::readFrom).stream())
-                    .toList());
+            tables.restoreEntries(decodeEntries(pages));
         }
         return tables.getEntryCount();
+    }
+
+    private List<JournalEntry> decodeEntries(List<JournalPage> pages) {
+        return pages.stream()
+                .filter(page -> page.verifyTag(genesis.walletMasterSecret()))
+                .flatMap(page -> new CanonicalReader(page.entries()).readList(JournalEntry::readFrom).stream())
+                .toList();
     }
 
     @Override
@@ -228,6 +280,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     @Override
     public List<Deposit> getDeposits(long afterNumber, int limit) {
         return computeReadOnly(() -> ledger.getDeposits(afterNumber, limit));
+    }
+
+    @Override
+    public List<Deposit> getDepositsWithRequests(long afterNumber, int limit) {
+        return computeReadOnly(() -> ledger.getDepositsWithRequests(afterNumber, limit));
     }
 
     @Override

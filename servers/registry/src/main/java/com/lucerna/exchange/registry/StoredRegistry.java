@@ -44,7 +44,6 @@ public final class StoredRegistry implements AutoCloseable {
     private final Path markerFile;
     private final SqliteRegistry registry;
     private final Path lostReceiptFile;
-    private final boolean hasRunBefore;
     private volatile JournalReceipt savedReceipt;
     private volatile @Nullable Leadership leadership;
     private volatile boolean isMigrated;
@@ -59,7 +58,6 @@ public final class StoredRegistry implements AutoCloseable {
             Function<FileJournal, Replication> replicationFactory) {
         this.genesis = genesis;
         this.markerFile = markerFile;
-        hasRunBefore = Files.exists(markerFile);
         lostReceiptFile = databaseFile.resolveSibling("lost-receipt.json");
         savedReceipt = JournalReceipt.readFile(lostReceiptFile);
         local = new FileJournal(databaseFile, genesis.exchangeId());
@@ -164,8 +162,6 @@ public final class StoredRegistry implements AutoCloseable {
         var confirmation = new JournalConfirmation(registry, genesis.walletMasterSecret(), SystemNanoClock.INSTANCE);
         if (isMigrated && current == null) {
             confirmation.markMigrated();
-        } else if (!hasRunBefore && registry.getEntryCount() == 1) {
-            confirmation.markNewJournal();
         }
         confirmation.markStarted();
         var quorum = new ReceiptQuorum(registry, SystemNanoClock.INSTANCE, ReceiptQuorum.COVERAGE_TIMEOUT);
@@ -203,7 +199,7 @@ public final class StoredRegistry implements AutoCloseable {
                 .toList();
     }
 
-    /** The file keeps the registry from answering after a restart while no operator is up. */
+    /** The file keeps the evidence across a restart, after which its operator may be down. */
     private void saveLostReceipt(JournalReceipt receipt) {
         listAlarms().forEach(LoggerFactory.getLogger(StoredRegistry.class)::error);
         DurableFiles.replaceFile(

@@ -47,6 +47,9 @@ CREATE TABLE approvals (
 CREATE TABLE accepted_losses (
     number INTEGER PRIMARY KEY
 ) STRICT;
+CREATE TABLE abandoned_receipts (
+    tag TEXT PRIMARY KEY
+) STRICT;
 CREATE TABLE wallet_debts (
     account_id INTEGER PRIMARY KEY,
     amount INTEGER NOT NULL CHECK (amount >= 0)

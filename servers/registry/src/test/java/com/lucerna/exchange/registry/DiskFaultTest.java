@@ -273,7 +273,7 @@ class DiskFaultTest {
         try (var stored = openRegistry(directory, GENESIS)) {
             SqliteRegistry registry = stored.getRegistry();
             assertThatThrownBy(() -> registry.renewReceipt(receipt)).isInstanceOf(RegistryUnavailableException.class);
-            registry.acceptLoss(CreditedDeposits.NONE);
+            registry.acceptLoss(new CreditedDeposits(receipt.lastDepositNumber(), receipt.depositedTotal()));
             assertThat(registry.renewReceipt(receipt).depositedTotal()).isEqualTo(DEPOSITED_TOTAL + 2);
             assertThat(registry.fundAccounts(createFunding(99)).lastDepositNumber())
                     .isEqualTo(4);

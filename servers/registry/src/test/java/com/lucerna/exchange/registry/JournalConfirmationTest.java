@@ -5,16 +5,22 @@ import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
 import static com.lucerna.exchange.registry.RegistryFixture.createOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +29,14 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a start, only evidence lets the registry change its journal. Each reading of the clock is an hour later. */
 class JournalConfirmationTest {
     private static final Object TRADER = "127.0.0.1";
-    private static final Object REGISTRY = RegistryTls.listSubjects(1).getFirst();
 
     private final MemoryJournal journal = new MemoryJournal(EXCHANGE_ID);
     private final Map<Object, JournalReceipt> lastPresentedReceipts = new HashMap<>();
@@ -66,7 +73,6 @@ class JournalConfirmationTest {
         pollDeposits(1, 1);
         assertClaimRefused("no receipt from [operator-1-1, operator-1-2]");
         assertThatThrownBy(() -> presentReceipt(1, 1, laterReceipt)).hasMessageContaining("lacks confirmed entries");
-        assertThatThrownBy(this::confirmByAdministrator).hasMessageContaining("lacks confirmed entries");
         assertClaimRefused("lacks confirmed entries");
     }
 
@@ -77,11 +83,13 @@ class JournalConfirmationTest {
             assertThatThrownBy(() -> sendRequest(TRADER, "POST", path, Map.of()))
                     .hasMessageContaining("not confirmed");
         }
-        assertThat(confirmation.findAlarm().orElseThrow()).contains("--confirm-journal");
+        assertThat(confirmation.findAlarm().orElseThrow()).contains("Start the operators");
 
         RegistryFixture.assertRefused(
-                RefusalCode.UNAUTHORIZED, () -> sendRequest(createOperator(1, 0), "POST", "confirmations", Map.of()));
-        confirmByAdministrator();
+                RefusalCode.NOT_FOUND,
+                () -> sendRequest(RegistryTls.listSubjects(1).getFirst(), "POST", "confirmations", Map.of()));
+        assertClaimRefused("not confirmed");
+        confirmByOperators(receipt);
         assertThat(claimWithdrawal()).isEqualTo(100);
         assertThat(confirmation.findAlarm()).isEmpty();
     }
@@ -94,11 +102,11 @@ class JournalConfirmationTest {
         confirmByOperators(receipt);
         RegistryFixture.assertRefused(
                 RefusalCode.UNAUTHORIZED, () -> sendRequest(TRADER, "POST", "keychanges", changes));
-        assertThat(sendRequest(TRADER, "GET", "keychanges", Map.of())).isEqualTo(KeyChanges.NONE);
+        assertThat(readResource("keychanges")).isEqualTo(KeyChanges.NONE);
 
         sendRequest(createOperator(1, 0), "POST", "keychanges", changes);
 
-        assertThat(sendRequest(TRADER, "GET", "keychanges", Map.of())).isEqualTo(changes);
+        assertThat(readResource("keychanges")).isEqualTo(changes);
     }
 
     @Test
@@ -124,7 +132,10 @@ class JournalConfirmationTest {
 
         pollDeposits(1, 3);
         assertClaimRefused("depositCursor=3");
-        assertThatThrownBy(this::confirmByAdministrator).hasMessageContaining("depositCursor=3");
+        assertThatThrownBy(() -> sendRequest(createOperator(1, 0), "POST", "keychanges", new KeyChanges(9, List.of())))
+                .hasMessageContaining("depositCursor=3");
+        assertThatThrownBy(((CompletableFuture<?>) sendRequest(TRADER, "GET", "status", Map.of()))::join)
+                .hasMessageContaining("depositCursor=3");
 
         assertThatThrownBy(() -> registry.acceptLoss(new CreditedDeposits(3, RegistryFixture.DEPOSITED_TOTAL)))
                 .hasMessageContaining("do not continue");
@@ -189,8 +200,8 @@ class JournalConfirmationTest {
         Object certificate = path.equals("aborts")
                 ? RegistryFixture.createAbort(1, 1, 0, 1)
                 : RegistryFixture.createSubmission(1, 2);
-        confirmByAdministrator();
         JournalReceipt current = registry.renewReceipt(receipt);
+        confirmation.addReceipt(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 1), receipt);
         sendRequest(createOperator(1, 2), "POST", "receipts", current);
 
         assertThatThrownBy(() -> sendRequest(createOperator(1, 2), "POST", path, certificate))
@@ -218,6 +229,79 @@ class JournalConfirmationTest {
         assertThat(registry.findCheckpoint(2)).isPresent();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "status",
+                "clusters",
+                "wallets/7",
+                "proofs/7",
+                "checkpoints/1",
+                "checkpoints",
+                "deposits",
+                "keychanges"
+            })
+    void answersNoReadFromAnUnconfirmedJournal(String path) {
+        var response = (CompletableFuture<?>) sendRequest(TRADER, "GET", path, Map.of());
+        presentReceipt(1, 0, receipt);
+        renewReceipts();
+        assertThat(response).isNotDone();
+
+        confirmByOperators(receipt);
+        renewReceipts();
+
+        assertThat(response.join()).isNotNull();
+    }
+
+    @Test
+    void answersAReadThatAcceptsAnUnconfirmedJournal() {
+        assertThat(readResource("status?unconfirmed")).isEqualTo(registry.getStatus());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+    void voidsEntriesThatOnlyAMinorityStoredOnceOthersReplaceThem(int lostCount, boolean restartsAgain) {
+        confirmByOperators(receipt);
+        for (int requestId = 1; requestId <= lostCount; requestId++) {
+            registry.fundAccounts(FundingRequest.createFaucetRequest(100 + requestId, List.of(new Grant(7, 0, 60))));
+        }
+        JournalReceipt minorityReceipt = presentReceipt(1, 1, receipt);
+        JournalPage lostPage = registry.getJournalPage(receipt.entryCount(), minorityReceipt.entryCount());
+        restartAt(receipt);
+        confirmByOperators(receipt);
+        sendRequest(createOperator(1, 0), "POST", "keychanges", new KeyChanges(9, List.of()));
+        JournalReceipt majorityReceipt = registry.renewReceipt(receipt);
+        if (restartsAgain) {
+            restartAt(majorityReceipt);
+        }
+
+        assertThatThrownBy(() -> presentReceipt(1, 1, minorityReceipt)).hasMessageContaining("lacks confirmed entries");
+        sendRequest(createOperator(1, 1), "POST", "journalpages", List.of(lostPage));
+        if (restartsAgain) {
+            assertThatThrownBy(() -> presentReceipt(1, 2, majorityReceipt))
+                    .as("the answer before a majority has confirmed the journal")
+                    .hasMessageContaining("lacks confirmed entries");
+        }
+        confirmByOperators(majorityReceipt);
+
+        assertThat(presentReceipt(1, 1, minorityReceipt)).isEqualTo(registry.renewReceipt(receipt));
+        assertThat(registry.getStatus().lastDepositNumber()).isEqualTo(1);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    @Test
+    void startsNoSecondJournalBeforeEveryOperatorHasAnswered(@TempDir Path directory) {
+        try (StoredRegistry stored = RegistryFixture.openRegistry(directory, GENESIS)) {
+            assertThatThrownBy(() -> RegistryFixture.sendRequest(
+                            stored.confirmLeadership(),
+                            createOperator(1, 0),
+                            "POST",
+                            "keychanges",
+                            new KeyChanges(9, List.of())))
+                    .hasMessageContaining("not confirmed");
+        }
+    }
+
     private void startRegistry() {
         registry = new SqliteRegistry(journal, GENESIS);
         registry.catchUp();
@@ -241,8 +325,9 @@ class JournalConfirmationTest {
         pollDeposits(1, 1);
     }
 
-    private void confirmByAdministrator() {
-        sendRequest(REGISTRY, "POST", "confirmations", Map.of());
+    private Object readResource(String path) {
+        renewReceipts();
+        return RegistryFixture.getCompletedResponse(sendRequest(TRADER, "GET", path, Map.of()));
     }
 
     private JournalReceipt presentReceipt(int generation, int operatorId, JournalReceipt presented) {
@@ -265,7 +350,10 @@ class JournalConfirmationTest {
     }
 
     private void pollClusters(int operatorId) {
-        sendRequest(createOperator(1, operatorId), "GET", "clusters", Map.of());
+        // The registry counts a poll that it refuses.
+        var _ = catchThrowableOfType(
+                RegistryUnavailableException.class,
+                () -> sendRequest(createOperator(1, operatorId), "GET", "clusters", Map.of()));
     }
 
     /** Claims from a confirmed journal, while the operators renew their receipts until the response. */

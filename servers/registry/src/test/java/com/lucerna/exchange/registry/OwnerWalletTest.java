@@ -115,6 +115,50 @@ class OwnerWalletTest {
         assertThat(fundOwner(2, STRANGER).accountId()).isGreaterThan(ACCOUNT_ID + 2);
     }
 
+    @Test
+    void anOwnerThatTheLogRestoresDepositsToItsAccountAgain() {
+        try (SqliteRegistry original = SqliteRegistry.createInMemory(genesis)) {
+            RegistryFixture.registerRulesVersion(original, 1, 6);
+            original.fundOwner(createFunding(1, OWNER));
+            original.depositOwnerFunds(OwnerDepositRequest.signRequest(EXCHANGE_ID, ACCOUNT_ID, 1, MIN_AMOUNT, OWNER));
+            registry.addLoggedDeposits(original.getDepositsWithRequests(0, 10));
+        }
+        RegistryFixture.registerRulesVersion(registry, 1, 6);
+
+        registry.acceptLoss(CreditedDeposits.NONE);
+
+        assertThat(depositFunds(OWNER, EXCHANGE_ID, MIN_AMOUNT).number()).isEqualTo(1);
+        assertThat(fundOwner(2, OWNER)).isEqualTo(new Wallet(ACCOUNT_ID, 2 * MIN_AMOUNT, 0));
+        assertThat(registry.depositOwnerFunds(
+                        OwnerDepositRequest.signRequest(EXCHANGE_ID, ACCOUNT_ID, 2, MIN_AMOUNT, OWNER)))
+                .isEqualTo(new Deposit(2, ACCOUNT_ID, MIN_AMOUNT, OWNER.getVerifyingKey()));
+    }
+
+    @Test
+    void anAcceptedLossOfADivergedBranchReusesNoAccountId() {
+        RegistryFixture.registerRulesVersion(registry, 1, 6);
+        try (SqliteRegistry original = SqliteRegistry.createInMemory(genesis)) {
+            original.fundOwner(createFunding(1, OWNER));
+            assertThatThrownBy(() -> registry.renewReceipt(original.renewReceipt(JournalReceipt.NONE)))
+                    .isInstanceOf(RegistryUnavailableException.class);
+        }
+        registry.acceptLoss(CreditedDeposits.NONE);
+
+        assertThat(fundOwner(2, STRANGER).accountId()).isGreaterThan(ACCOUNT_ID);
+    }
+
+    @Test
+    void skippedIdsDoNotCloseTheFaucet() {
+        try (SqliteRegistry faucet = SqliteRegistry.createInMemory(RegistryFixture.GENESIS)) {
+            faucet.acceptLoss(new CreditedDeposits(1, 1));
+            faucet.acceptLoss(new CreditedDeposits(2, 2));
+
+            assertThat(faucet.fundOwner(new OwnerFundingRequest(1, OWNER.getVerifyingKey(), MIN_AMOUNT, null))
+                            .accountId())
+                    .isEqualTo(ACCOUNT_ID + 100_000);
+        }
+    }
+
     private Wallet fundOwner(long requestId, SigningKey key) {
         return registry.fundOwner(createFunding(requestId, key));
     }

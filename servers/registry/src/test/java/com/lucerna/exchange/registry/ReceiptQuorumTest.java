@@ -6,11 +6,14 @@ import static com.lucerna.exchange.registry.RegistryFixture.createOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalReceipt;
-import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.PeerIdentity;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -164,22 +167,87 @@ class ReceiptQuorumTest {
     }
 
     @Test
-    void administratorWaivesTheReceiptsOnlyUntilAMajorityReturns() {
+    void leaderGetsADepositOnlyOnceAMajorityHasItsReceipt() {
         storeReceipts(1, 0, 1);
-        sendRequest(RegistryTls.listSubjects(1).getFirst(), "POST", "confirmations", Map.of());
+        var _ = sendTransfer("deposits");
         storeReceipts(1, 0);
-        assertThat(sendTransfer("claims")).isCompleted();
+        assertThat(sendRequest(createOperator(1, 0), "GET", "deposits?after=1", Map.of()))
+                .isEqualTo(List.of());
 
         storeReceipts(1, 2);
 
-        assertThat(sendTransfer("deposits")).isNotDone();
+        assertThat(sendRequest(createOperator(1, 0), "GET", "deposits?after=1", Map.of()))
+                .isEqualTo(List.of(new Deposit(2, ACCOUNT_ID, 20)));
+    }
+
+    @Test
+    void showsACheckpointOnlyOnceAMajorityHasItsReceipt() {
+        storeReceipts(1, 0, 1);
+        List<CompletableFuture<?>> responses = List.of(
+                (CompletableFuture<?>) sendRequest(
+                        createOperator(1, 0), "POST", "checkpoints", RegistryFixture.createSubmission(1, 2)),
+                sendRead("checkpoints/2"),
+                sendRead("checkpoints?after=1"),
+                sendRead("status"));
+        storeReceipts(1, 0);
+        assertThat(responses).noneMatch(CompletableFuture::isDone);
+
+        storeReceipts(1, 1);
+
+        assertThat(responses).allSatisfy(response -> assertThat(response).isCompleted());
+    }
+
+    @Test
+    void showsNeitherAWalletNorARefusalThatResultsFromAnUncoveredTransfer() {
+        storeReceipts(1, 0, 1);
+        var _ = sendTransfer("deposits");
+        CompletableFuture<?> wallet = sendRead("wallets/" + ACCOUNT_ID);
+        var refusal = (CompletableFuture<?>) sendRequest(
+                "127.0.0.1",
+                "POST",
+                "deposits",
+                GENESIS.deriveWalletKey(ACCOUNT_ID).createDepositRequest(2, 40));
+        assertThat(List.of(wallet, refusal)).noneMatch(CompletableFuture::isDone);
+        assertThat(sendRead("checkpoints/1")).isCompleted();
+
+        storeReceipts(1, 0, 1);
+
+        assertThat(wallet).isCompleted();
+        RegistryFixture.assertRefused(
+                RefusalCode.INSUFFICIENT_FUNDS, () -> RegistryFixture.getCompletedResponse(refusal));
+    }
+
+    @Test
+    void operatorsLearnOfAnAnnouncementOnceTheActiveClusterHasItsReceipt() {
+        storeReceipts(1, 0, 1);
+        assertThat(pollClusters().findPending()).isEmpty();
+        var announcement = RegistryFixture.createAnnouncement(1, 3, 5);
+        RegistryFixture.createApprovals(announcement, 1, 0, 1).forEach(registry::postApproval);
+        registry.postAnnouncement(announcement);
+        storeReceipts(1, 0);
+        assertThat(pollClusters().findPending()).isEmpty();
+
+        storeReceipts(1, 1);
+
+        assertThat(pollClusters().findPending()).isPresent();
+    }
+
+    private ClusterHistory pollClusters() {
+        return (ClusterHistory) sendRequest(createOperator(1, 0), "GET", "clusters", Map.of());
+    }
+
+    private CompletableFuture<?> sendRead(String path) {
+        return (CompletableFuture<?>) sendRequest("127.0.0.1", "GET", path, Map.of());
     }
 
     /** Each reading of the clock that limits waits is an hour later. */
     private void createRoutes(Duration coverageTimeout) {
         var confirmation = new JournalConfirmation(
                 registry, GENESIS.walletMasterSecret(), () -> waitClockNs += TimeUnit.HOURS.toNanos(1));
-        confirmation.markNewJournal();
+        for (int operatorId = 0; operatorId < 3; operatorId++) {
+            confirmation.addReceipt(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, operatorId), JournalReceipt.NONE);
+        }
+        confirmation.addDepositCursor(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0), 0);
         confirmation.markStarted();
         quorum = new ReceiptQuorum(registry, () -> nowNs, coverageTimeout);
         routes = new ConfirmingRoutes(registry, confirmation, quorum);

@@ -32,6 +32,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.security.auth.x500.X500Principal;
 
@@ -145,6 +146,17 @@ final class RegistryFixture {
                 method,
                 URI.create("/v1/" + path),
                 new ByteArrayInputStream(RegistryJson.MAPPER.writeValueAsBytes(body)));
+    }
+
+    /** Returns a response that is complete, or throws its failure. */
+    static Object getCompletedResponse(Object response) {
+        if (!(response instanceof CompletableFuture<?> future)) {
+            return response;
+        }
+        if (future.isCompletedExceptionally()) {
+            throw (RuntimeException) future.exceptionNow();
+        }
+        return future.resultNow();
     }
 
     static X500Principal createOperator(int generation, int operatorId) {

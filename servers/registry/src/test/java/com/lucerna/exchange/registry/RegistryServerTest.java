@@ -134,9 +134,9 @@ class RegistryServerTest {
         blocking.catchUp();
         isStarted.set(true);
         var confirmation = new JournalConfirmation(blocking, GENESIS.walletMasterSecret(), () -> 0);
-        confirmation.markNewJournal();
         var routes = new ConfirmingRoutes(
                 blocking, confirmation, new ReceiptQuorum(blocking, () -> 0, ReceiptQuorum.COVERAGE_TIMEOUT));
+        resources.add(new RunningOperators(routes));
         HttpRegistry client = createOperatorClient(startServer(routes, Role.REGISTRY, "127.0.0.1", new UploadBudget()));
         var write = CompletableFuture.runAsync(() -> client.postKeyChanges(new KeyChanges(9, List.of())));
         try {
@@ -155,17 +155,17 @@ class RegistryServerTest {
         var hasArrived = new CompletableFuture<Void>();
         var isReleased = new CompletableFuture<Void>();
         var isStarted = new AtomicBoolean();
-        // The wait for the operators reads this clock first, and a read never does.
+        // The wait for the operators reads this clock first.
         var confirmation = new JournalConfirmation(registry, GENESIS.walletMasterSecret(), () -> {
             if (isStarted.get() && hasArrived.complete(null)) {
                 isReleased.join();
             }
             return 0;
         });
-        confirmation.markNewJournal();
         var quorum = new ReceiptQuorum(registry, () -> 0, ReceiptQuorum.COVERAGE_TIMEOUT);
-        RegistryServer server = startServer(
-                new ConfirmingRoutes(registry, confirmation, quorum), Role.REGISTRY, "127.0.0.1", new UploadBudget());
+        var routes = new ConfirmingRoutes(registry, confirmation, quorum);
+        resources.add(new RunningOperators(routes));
+        RegistryServer server = startServer(routes, Role.REGISTRY, "127.0.0.1", new UploadBudget());
         HttpRegistry client = createClient(server, RegistryTls.createClientContext(authorityFile));
         isStarted.set(true);
         var funding = CompletableFuture.runAsync(
@@ -175,7 +175,6 @@ class RegistryServerTest {
 
             assertThat(client.getWallet(7).balance()).isZero();
         } finally {
-            quorum.waiveReceipts();
             isReleased.complete(null);
         }
         funding.join();

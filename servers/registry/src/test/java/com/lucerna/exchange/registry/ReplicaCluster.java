@@ -75,7 +75,7 @@ final class ReplicaCluster implements AutoCloseable {
                     new PeerIdentity(PeerIdentity.Role.REGISTRY, 0, id),
                     List.of(configs.get(id).host()));
         }
-        client = HttpRegistry.createClient(deployment, Deployment.REGISTRY_NAME);
+        client = HttpRegistry.createClient(deployment, Deployment.REGISTRY_NAME).acceptUnconfirmedReads();
     }
 
     void issueCertificate(String nodeName, PeerIdentity identity, List<String> hosts) {

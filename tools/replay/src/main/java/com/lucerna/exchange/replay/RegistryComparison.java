@@ -101,7 +101,7 @@ final class RegistryComparison {
                     + ". Put back a newer copy of the registry, or run 'lucerna registry --accept-loss --deposit-cursor "
                     + source.depositCursor() + " --deposited-total "
                     + BigDecimal.valueOf(source.depositedTotal(), Limits.CASH_DECIMALS)
-                            .toPlainString() + "', and repeat this command");
+                            .toPlainString() + "' with --log for this source, and repeat this command");
         }
     }
 }

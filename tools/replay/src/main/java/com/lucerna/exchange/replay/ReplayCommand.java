@@ -60,7 +60,8 @@ public final class ReplayCommand extends OfflineCommand {
             throw new UserInputException(
                     "--threads=" + threadCount + " is outside [1, " + Engine.MAX_THREAD_COUNT + "]");
         }
-        try (HttpRegistry registry = isOffline ? null : HttpRegistry.createClient(deployment);
+        try (HttpRegistry registry =
+                        isOffline ? null : HttpRegistry.createClient(deployment).acceptUnconfirmedReads();
                 TraceFile.Writer trace = traceFile == null ? null : new TraceFile.Writer(traceFile)) {
             Replayer.Report report = replayFromEpoch(deployment, startEpoch, registry, trace, out);
             out.println("threads=" + threadCount + " " + report.windows());

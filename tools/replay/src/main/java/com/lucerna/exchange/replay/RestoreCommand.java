@@ -79,7 +79,7 @@ public final class RestoreCommand extends OfflineCommand {
         }
         PendingRestore.checkAbsent(deployment);
         CheckpointCertificate registered;
-        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
             RegistryComparison.presentReceipts(deployment, registry);
             registered = registry.findLatestCheckpoint().orElse(null);
         }
@@ -163,7 +163,7 @@ public final class RestoreCommand extends OfflineCommand {
         long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
         KeyChanges registeredKeys;
         LogEntry lostAbort;
-        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
             registeredKeys = registry.getKeyChanges();
             lostAbort = LostAbort.findEntry(state, registry.getClusters()).orElse(null);
         }
@@ -232,7 +232,7 @@ public final class RestoreCommand extends OfflineCommand {
     /** A history that ends before a registered checkpoint would hold balances that the vault may have paid out. */
     private Replayer.Report verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
         try (var history = new RecordedHistory(deployment, location, null);
-                HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+                HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
             reportDamage(history, out);
             Replayer.Report report = new Replayer(history, epoch -> findRegistered(registry, epoch), out)
                     .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});

@@ -27,6 +27,8 @@ public final class SnapshotFiles {
     public static final String MANIFEST = ".manifest";
     public static final String CERTIFICATE = ".certificate";
     public static final String LEAVES = ".leaves";
+    /** The leaves of the latest registered checkpoint, for a registry that loses them. */
+    public static final String REGISTERED_LEAVES_NAME = "registered" + LEAVES;
 
     private static final String TEMPORARY_NAME = "temporary";
     private static final Pattern EPOCH_FILE_NAME = Pattern.compile("epoch-([0-9]{10,18})(\\.[a-z]+)");
@@ -97,6 +99,12 @@ public final class SnapshotFiles {
     /** Opens the file for a {@link LeavesReader}. */
     public VolumeFile openLeaves(long epoch) {
         return volume.open(getBaseName(epoch) + LEAVES);
+    }
+
+    public Optional<VolumeFile> openRegisteredLeaves() {
+        return Optional.of(REGISTERED_LEAVES_NAME)
+                .filter(volume.listNames()::contains)
+                .map(volume::open);
     }
 
     public void writeAtomically(String name, byte[] content) {

@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
+import com.lucerna.exchange.protocol.sbe.DepositRequestInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectReportDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
@@ -24,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputEncoder;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.HandoffPhase;
+import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.transport.Link;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -293,8 +295,20 @@ public final class Sequencer {
         if (deposits.isEmpty() || deposits.getLast().number() <= queuedDepositNumber) {
             return;
         }
+        Deposit.Request lastRequest = null;
         for (RegistryFeed.Deposit deposit : deposits) {
             if (deposit.number() == queuedDepositNumber + 1) {
+                Deposit.Request request = deposit.request();
+                if (request != null
+                        && (request.isFromWallet() || !request.equals(lastRequest))
+                        && getRulesVersion() >= RulesVersion.V6) {
+                    ownInputs.end(ownInputs
+                            .begin(new DepositRequestInputEncoder())
+                            .depositNumber(deposit.number())
+                            .requestId(request.requestId())
+                            .isFromWallet(request.isFromWallet() ? Flag.YES : Flag.NO));
+                }
+                lastRequest = request;
                 VerifyingKey ownerKey = deposit.ownerKey();
                 ownInputs.end(
                         ownerKey == null

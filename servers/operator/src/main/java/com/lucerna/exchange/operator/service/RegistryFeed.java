@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.service;
 
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.replication.state.HandoffPlan;
+import com.lucerna.exchange.settlement.Deposit.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ public interface RegistryFeed {
             long number,
             int accountId,
             long amount,
-            @Nullable VerifyingKey ownerKey) {}
+            @Nullable VerifyingKey ownerKey,
+            @Nullable Request request) {}
 
     /** Sets the number of the last credited deposit, after which polling continues; -1 stops polling for deposits. */
     void setDepositCursor(long cursor);

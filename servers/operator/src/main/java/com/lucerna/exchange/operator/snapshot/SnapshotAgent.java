@@ -413,7 +413,9 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     private void updatePrunableIndex() {
-        long maxEpoch = findStandbyEpoch().orElse(Long.MAX_VALUE);
+        // A registry that registers nothing may have lost deposits, which only the log can restore.
+        long maxEpoch = findStandbyEpoch()
+                .orElse(callbacks.isLogSpaceLow().getAsBoolean() ? Long.MAX_VALUE : publisher.getRegisteredEpoch());
         store.getManifests().stream()
                 .filter(manifest ->
                         store.isCertified(manifest.getCheckpoint()) && isHeldByMajority(manifest.getCheckpoint()))

@@ -222,6 +222,20 @@ class CertificationTest {
     }
 
     @Test
+    void keepsTheLogAfterTheRegisteredCheckpointWhileThereIsSpace() {
+        cluster.isLogSpaceLow = false;
+        IntStream.rangeClosed(1, 2).forEach(cluster::completeEpoch);
+        cluster.isRegistryUp = false;
+        IntStream.rangeClosed(3, 6).forEach(cluster::completeEpoch);
+        assertThat(node.getStatus().prunableIndex()).isEqualTo(200);
+
+        cluster.isLogSpaceLow = true;
+        cluster.runFor(1000);
+
+        assertThat(node.getStatus().prunableIndex()).isEqualTo(600);
+    }
+
+    @Test
     void boundsItsFilesWithAndWithoutAMajority() {
         IntStream.rangeClosed(1, 10).forEach(cluster::completeEpoch);
         nodes.get(1).killAgent();
@@ -230,7 +244,7 @@ class CertificationTest {
         var files = new SnapshotFiles(node.volume, new BlockIo(4));
         assertThat(files.listEpochs(SnapshotFiles.CHUNKS)).containsExactly(9L, 10L, 19L, 20L);
         assertThat(files.listEpochs(SnapshotFiles.LEAVES)).containsExactly(19L, 20L);
-        assertThat(node.volume.listNames()).hasSize(15);
+        assertThat(node.volume.listNames()).hasSize(16).contains(SnapshotFiles.REGISTERED_LEAVES_NAME);
     }
 
     @Test
@@ -266,6 +280,20 @@ class CertificationTest {
             poller.doWork();
         }
         assertThat(renewalTimesMs).startsWith(0L, 200L, 225L, 250L).endsWith(1200L, 1400L, 1600L);
+    }
+
+    @Test
+    void pollerReportsItsCursorWhileTheRegistryRefusesOtherCalls() {
+        var poller = new RegistryPoller(
+                cluster.createRegistryClient(),
+                () -> {
+                    throw new RegistryUnavailableException("the journal is not confirmed");
+                },
+                () -> 0,
+                () -> {});
+        poller.setDepositCursor(1);
+
+        assertThat(List.of(poller.doWork(), poller.doWork(), poller.doWork())).containsExactly(1, 1, 0);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.protocol.Limits;
@@ -136,6 +135,11 @@ class DepositRecoveryTest {
             assertThat(expectedClusters.findPending()).isPresent();
             assertThatThrownBy(() -> registry.findWithdrawalProof(ACCOUNT_ID))
                     .hasMessageContaining("the next checkpoint");
+
+            cluster.registry = registry;
+            cluster.runFor(1000);
+
+            assertThat(registry.findWithdrawalProof(ACCOUNT_ID)).contains(proof);
         }
     }
 
@@ -153,20 +157,31 @@ class DepositRecoveryTest {
                 other.precedingHashPrefix(), other.entryCount(), other.hashPrefix(), other.entries(), genuine.tag());
         assertThat(registry.restoreJournal(List.of(forged))).isEqualTo(backupEntryCount);
 
-        assertThat(registry.acceptLoss(CreditedDeposits.NONE).getFirst())
+        assertThatThrownBy(() -> registry.acceptLoss(CreditedDeposits.NONE))
+                .hasMessageContainingAll(
+                        "no log has deposit_number=2", "--deposit-cursor 3 --deposited-total 0.000043");
+        assertThat(registry.acceptLoss(new CreditedDeposits(3, 43)).getFirst())
                 .startsWith("NOT restored deposit_numbers=2..3 total=0.000042");
         assertThat(registry.getStatus().depositedTotal()).isEqualTo(43);
     }
 
     @Test
-    @ExpectedFailure(bug = "fourth-ops-02-repeated-deposit-executes-twice", message = "the repeated deposit")
     void repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt() {
         Deposit deposit = depositFunds(1, 30);
+        FundingRequest funding =
+                FundingRequest.createFaucetRequest(3, List.of(new Grant(8, 0, 10), new Grant(9, 0, 5)));
+        registry.fundAccounts(funding);
+        List<Deposit> expectedDeposits = readDeposits();
+        List<Deposit> loggedDeposits = registry.getDepositsWithRequests(0, 10);
         rollBackRegistry();
 
-        registry.acceptLoss(new CreditedDeposits(deposit.number(), 31));
+        registry.addLoggedDeposits(loggedDeposits);
+        registry.acceptLoss(CreditedDeposits.NONE);
 
         assertThat(depositFunds(1, 30)).as("the repeated deposit").isEqualTo(deposit);
+        assertThatThrownBy(() -> registry.fundAccounts(funding)).hasMessageContaining("has executed");
+        assertThat(readDeposits()).isEqualTo(expectedDeposits);
+        assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(70);
     }
 
     @Test
@@ -233,7 +248,7 @@ class DepositRecoveryTest {
 
         assertThatThrownBy(new ReceiptFile(registry, lateDirectory)::renewReceipt)
                 .hasMessageContaining("lacks confirmed entries");
-        registry.acceptLoss(CreditedDeposits.NONE);
+        registry.acceptLoss(new CreditedDeposits(4, 51));
 
         assertThat(registry.getDeposits(2, 10))
                 .containsExactly(new Deposit(3, ACCOUNT_ID, 10), new Deposit(4, Limits.INSURANCE_ACCOUNT_ID, 10));
@@ -247,7 +262,7 @@ class DepositRecoveryTest {
         JournalReceipt firstLoss = registry.renewReceipt(JournalReceipt.NONE);
         rollBackRegistry();
         assertThatThrownBy(() -> registry.renewReceipt(firstLoss)).hasMessageContaining("lacks confirmed entries");
-        registry.acceptLoss(CreditedDeposits.NONE);
+        registry.acceptLoss(new CreditedDeposits(firstLoss.lastDepositNumber(), firstLoss.depositedTotal()));
         LongStream.rangeClosed(1, laterDepositCount).forEach(index -> depositFunds(10 + index, 1));
         var operator = new ReceiptFile(registry, directory);
         operator.renewReceipt();

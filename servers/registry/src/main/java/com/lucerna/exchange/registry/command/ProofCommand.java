@@ -76,6 +76,12 @@ public final class ProofCommand extends AccountCommand {
         }
     }
 
+    /** A balance proof is verified against the signatures of its epoch, and must work while the operators are down. */
+    @Override
+    boolean acceptsUnconfirmedReads() {
+        return isOfBalance;
+    }
+
     private BalanceRequest createRequest(RegistryStatus status, int accountId, int holderId) {
         // Checkpoints can be registered before the request arrives.
         var request = new BalanceRequest(accountId, holderId, status.latestEpoch() + EPOCH_SLACK, "");

@@ -50,10 +50,14 @@ abstract class RegistryClientCommand implements Subcommand, Callable<Integer> {
 
     abstract void callRegistry(Registry registry);
 
+    boolean acceptsUnconfirmedReads() {
+        return false;
+    }
+
     @Override
     public final Integer call() {
         try (HttpRegistry registry = createClient()) {
-            return executeCommand(registry);
+            return executeCommand(acceptsUnconfirmedReads() ? registry.acceptUnconfirmedReads() : registry);
         } catch (IllegalArgumentException e) {
             throw new UserInputException(String.valueOf(e.getMessage()), e);
         }

@@ -14,6 +14,8 @@ import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.StoredRegistry;
 import com.lucerna.exchange.registry.journal.DatabaseFiles;
 import com.lucerna.exchange.settlement.CreditedDeposits;
+import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositLogs;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
@@ -23,18 +25,20 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
+import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,16 +78,15 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                     "Instead of serving, lets the running registry go on without the entries that no replica and no operator has.")
     private boolean isLossAccepted;
 
-    @ArgGroup(
-            exclusive = false,
-            heading = "With --accept-loss, if no operator has a receipt; 'lucerna restore' prints both:%n")
-    private @Nullable DepositOptions creditedDeposits;
-
     @Option(
-            names = "--confirm-journal",
+            names = "--log",
+            paramLabel = "SOURCE",
             description =
-                    "Instead of serving, tells the running registry that its disks are not old, so that it accepts changes without operators until a majority returns.")
-    private boolean isJournalConfirmed;
+                    "With --accept-loss: the directory of a backup or an archive that has lost deposits. The logs on this host are always read.")
+    private List<String> logSources = List.of();
+
+    @ArgGroup(exclusive = false, heading = "With --accept-loss, to give up deposits that no log has:%n")
+    private @Nullable DepositOptions creditedDeposits;
 
     @Spec
     private @Nullable CommandSpec spec;
@@ -111,23 +114,16 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         int replicaId = selectReplicaId(deployment);
         String nodeName = RegistryReplicas.getNodeName(replicaId);
         Path databaseFile = deployment.getDataDirectory(nodeName).resolve(SqliteRegistry.DATABASE_FILE_NAME);
-        if (Stream.of(isLossAccepted, isJournalConfirmed, backupFile != null)
-                        .filter(isSet -> isSet)
-                        .count()
-                > 1) {
-            throw new UserInputException("--accept-loss, --confirm-journal and --backup-to exclude each other");
+        if (isLossAccepted && backupFile != null) {
+            throw new UserInputException("--accept-loss and --backup-to exclude each other");
         }
-        if (creditedDeposits != null && !isLossAccepted) {
-            throw new UserInputException("--deposit-cursor and --deposited-total need --accept-loss");
+        if ((creditedDeposits != null || !logSources.isEmpty()) && !isLossAccepted) {
+            throw new UserInputException("--log, --deposit-cursor and --deposited-total need --accept-loss");
         }
         try {
-            if (isLossAccepted || isJournalConfirmed) {
+            if (isLossAccepted) {
                 try (HttpRegistry registry = HttpRegistry.createClient(deployment, nodeName)) {
-                    if (isLossAccepted) {
-                        acceptLoss(registry);
-                    } else {
-                        registry.confirmJournal();
-                    }
+                    acceptLoss(deployment, registry);
                 }
             } else if (backupFile == null) {
                 deployment.checkSettingsTables();
@@ -143,13 +139,26 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         return 0;
     }
 
-    private void acceptLoss(HttpRegistry registry) {
+    private void acceptLoss(Deployment deployment, HttpRegistry registry) {
+        PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
+        DepositLogs.JournalEnd end = registry.postLoggedDeposits(List.of());
+        List<Deposit> page = new ArrayList<>();
+        for (DepositLogs logs : ServiceLoader.load(DepositLogs.class)) {
+            logs.readDeposits(deployment, logSources, end, out, deposit -> {
+                page.add(deposit);
+                if (page.size() == Registry.MAX_PAGE_LENGTH) {
+                    registry.postLoggedDeposits(page);
+                    page.clear();
+                }
+            });
+        }
+        registry.postLoggedDeposits(page);
         registry.acceptLoss(
                         creditedDeposits == null
                                 ? CreditedDeposits.NONE
                                 : new CreditedDeposits(
                                         creditedDeposits.cursor, Decimals.toCashUnits(creditedDeposits.total)))
-                .forEach(Objects.requireNonNull(spec).commandLine().getOut()::println);
+                .forEach(out::println);
     }
 
     private int selectReplicaId(Deployment deployment) {

@@ -5,7 +5,9 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -32,6 +34,7 @@ public final class JournaledTables implements AutoCloseable {
     private final Database database;
     private final List<TableRow> pendingRows = new ArrayList<>();
     private final LongArrayList hashPrefixes = new LongArrayList();
+    private final Map<String, Long> lastChangesByTable = new HashMap<>();
     private byte[] pendingAttachment = JournalEntry.NO_ATTACHMENT;
     private byte[] attachment = JournalEntry.NO_ATTACHMENT;
     private volatile JournalHead appliedHead;
@@ -65,6 +68,19 @@ public final class JournaledTables implements AutoCloseable {
     /** Returns the first 8 bytes of the hash after {@code entryCount} entries, which is 1 to {@link #getEntryCount}. */
     public synchronized long getHashPrefix(long entryCount) {
         return hashPrefixes.getLong(Math.toIntExact(entryCount - 1));
+    }
+
+    /** Returns the count of entries up to the last one that changed {@code tableName}, or 0. */
+    public synchronized long getLastChange(String tableName) {
+        return lastChangesByTable.getOrDefault(tableName, 0L);
+    }
+
+    /** Returns whether {@code entry} follows an entry that differs from this journal's, so that it can never be appended. */
+    public boolean isOfOtherBranch(JournalEntry entry) {
+        JournalHead previous = entry.previousHead();
+        return previous.entryCount() >= 1
+                && previous.entryCount() <= getEntryCount()
+                && previous.getHashPrefix() != getHashPrefix(previous.entryCount());
     }
 
     /** Applies the entries that the tables lack. No query waits for the journal meanwhile. */
@@ -136,7 +152,7 @@ public final class JournaledTables implements AutoCloseable {
     public byte[] getAttachment() {
         if (!hasAttachment()) {
             throw new RegistryUnavailableException(
-                    "the withdrawal leaves were lost; the next checkpoint replaces them");
+                    RegistryUnavailableException.LOST_LEAVES + "; an operator or the next checkpoint replaces them");
         }
         return attachment;
     }
@@ -213,8 +229,11 @@ public final class JournaledTables implements AutoCloseable {
     }
 
     private synchronized void applyEntries(List<JournalEntry> entries) {
-        database.runInTransaction(
-                () -> entries.forEach(entry -> entry.decodeRows().forEach(row -> row.applyTo(database))));
+        database.runInTransaction(() ->
+                entries.forEach(entry -> entry.decodeRows().forEach(row -> {
+                    row.applyTo(database);
+                    lastChangesByTable.put(row.tableName(), entry.previousHead().entryCount() + 1);
+                })));
         entries.forEach(this::markApplied);
     }
 

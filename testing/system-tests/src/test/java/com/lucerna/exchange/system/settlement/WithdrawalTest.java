@@ -116,9 +116,6 @@ class WithdrawalTest {
         waitForAlarm(trading, "store no receipts");
         assertThat(trading.runCommand("claim", "--account", accountId).expectExitCode(5))
                 .contains("changed nothing", "needs a majority of the operators");
-        trading.runCommand("registry", "--confirm-journal").expectSuccess();
-        assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
-                .contains("paid=0.000000");
 
         Path backupFile = directory.resolve("registry-backup.db");
         trading.runCommand("registry", "--backup-to", backupFile).expectSuccess();
@@ -157,7 +154,9 @@ class WithdrawalTest {
         trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectExitCode(5);
 
         trading.cluster.waitUntilReady(trading.cluster.listOperators());
-        trading.runCommand("registry", "--accept-loss").expectSuccess();
+        assertThat(trading.runCommand("registry", "--accept-loss").expectSuccess())
+                .contains("their wallets are debited")
+                .doesNotContain("NOT restored", "without their request");
         trading.exchange.waitUntilRecovered();
         depositAndWait(trading, accountId);
         trading.tradeUntilRegistered();

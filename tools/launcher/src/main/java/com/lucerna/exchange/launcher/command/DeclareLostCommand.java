@@ -69,7 +69,7 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                     + "; 'lucerna cluster status' names the servers that they wait for");
         }
         if (!declaration.areArchivesLost()) {
-            try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
                 registry.findLatestCheckpoint()
                         .map(CheckpointCertificate::checkpoint)
                         .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));

@@ -30,7 +30,7 @@ record RequiredLinks(Deployment deployment, List<ClusterDescription> clusters) {
         cluster.listGenerations()
                 .forEach(generation -> clusters.put(
                         generation, DeploymentIdentities.describeCluster(deployment.loadCluster(generation))));
-        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
             ClusterHistory history = registry.getClusters();
             Stream.concat(
                             Stream.of(history.getConfirmedCluster()),

@@ -87,17 +87,19 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     public int doWork() {
         long nowNs = clock.nanoTime();
         long cursor = depositCursor;
+        boolean isDepositPoll = false;
         try {
             if (nowNs >= nextAnnouncementPollNs) {
                 pollAnnouncement();
             } else if (cursor >= 0 && (nowNs >= nextDepositPollNs || cursor >= nextPageCursor)) {
+                isDepositPoll = true;
                 pollDeposits(cursor);
             } else if (remainingRenewalCount > 0 && nowNs >= nextRenewalNs) {
                 renewReceipt();
             } else {
                 return 0;
             }
-            isFailing = false;
+            isFailing = isFailing && isDepositPoll;
         } catch (RuntimeException e) {
             // Every operator makes the same calls, so no answer of the registry may stop the process.
             if (!isFailing) {
@@ -107,7 +109,10 @@ public final class RegistryPoller implements Agent, RegistryFeed {
             remainingRenewalCount = 0;
             nextPageCursor = Long.MAX_VALUE;
             nextAnnouncementPollNs = clock.nanoTime() + ANNOUNCEMENT_INTERVAL_NS;
-            nextDepositPollNs = nextAnnouncementPollNs;
+            // The deposits still get their turn, because the registry may be waiting for this leader's cursor.
+            if (isDepositPoll) {
+                nextDepositPollNs = nextAnnouncementPollNs;
+            }
         }
         return 1;
     }
@@ -120,12 +125,12 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     private void pollDeposits(long cursor) {
         // A backlog takes one commit for each page.
         int pageLength = cursor >= nextPageCursor ? Registry.MAX_PAGE_LENGTH : PAGE_LENGTH;
-        List<RegistryFeed.Deposit> page = registry.getDeposits(cursor, pageLength).stream()
+        List<RegistryFeed.Deposit> page = registry.getDepositsWithRequests(cursor, pageLength).stream()
                 .map(deposit -> new RegistryFeed.Deposit(
-                        deposit.number(), deposit.accountId(), deposit.amount(), deposit.ownerKey()))
+                        deposit.number(), deposit.accountId(), deposit.amount(), deposit.ownerKey(), deposit.request()))
                 .toList();
         if (!page.isEmpty()) {
-            // No deposit is credited before a receipt covers it.
+            // A registry of an earlier release also lists the deposits that no receipt covers.
             renewReceipt();
         }
         deposits = page;
@@ -146,8 +151,9 @@ public final class RegistryPoller implements Agent, RegistryFeed {
         renewReceipt();
         ClusterHistory clusters = registry.getClusters();
         if (clusters.findPending().isPresent()) {
-            // No announcement enters the log before a receipt covers it.
+            // The same holds for an announcement. Trading pauses until receipts cover the handoff's checkpoint.
             renewReceipt();
+            remainingRenewalCount = EXTRA_RENEWAL_COUNT;
         }
         confirmedGeneration = clusters.getConfirmedCluster().generation();
         pendingAnnouncement = clusters.findPending()

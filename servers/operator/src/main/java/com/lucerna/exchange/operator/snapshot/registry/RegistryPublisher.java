@@ -162,7 +162,11 @@ public final class RegistryPublisher {
             return;
         }
         store.addCertificate(certificate);
-        store.dequeueCheckpoint(checkpoint.epoch());
+        if (checkpoint.epoch() >= getRegisteredEpoch()) {
+            store.dequeueLatestCheckpoint(checkpoint.epoch());
+        } else {
+            store.dequeueCheckpoint(checkpoint.epoch());
+        }
         if (checkpoint.epoch() > getRegisteredEpoch()) {
             latestRegistered = checkpoint;
             LOGGER.info("checkpoint registered: epoch={}", checkpoint.epoch());

@@ -9,6 +9,7 @@ import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.volume.VolumeFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +62,10 @@ final class RegistryRound implements Runnable {
             aborts.forEach(this::postAbort);
             queuedCertificates.forEach(this::postCheckpoint);
             uncertifiedEpochs.forEach(epoch -> registry.findCheckpoint(epoch).ifPresent(registeredCertificates::add));
-            registry.findLatestCheckpoint().ifPresent(registeredCertificates::add);
+            registry.findLatestCheckpoint().ifPresent(latest -> {
+                registeredCertificates.add(latest);
+                returnLostLeaves(latest);
+            });
             firstListedEpoch.ifPresent(epoch -> listedCertificates.addAll(
                     registry.getCheckpoints(epoch - 1, CheckpointAuditor.MAX_HISTORY_LENGTH)));
             if (balances != null && !registeredCertificates.isEmpty()) {
@@ -127,6 +131,26 @@ final class RegistryRound implements Runnable {
                     .ifPresentOrElse(reader -> uploadLeaves(certificate, reader), () -> reportDamagedLeaves(epoch));
         } catch (RegistryRefusalException e) {
             refusals.add("epoch=" + epoch + ": " + e.getMessage());
+        }
+    }
+
+    /** A checkpoint that returns with an operator's copy of the journal lacks its leaves, so no claim could get a proof. */
+    private void returnLostLeaves(CheckpointCertificate latest) {
+        try {
+            var _ = registry.findWithdrawalProof(0);
+        } catch (RegistryUnavailableException e) {
+            if (!String.valueOf(e.getMessage()).contains(RegistryUnavailableException.LOST_LEAVES)) {
+                throw e;
+            }
+            files.openRegisteredLeaves().ifPresent(file -> {
+                try (file) {
+                    LeavesReader.openReader(file)
+                            .filter(reader -> reader.getPages()
+                                    .computeRoot()
+                                    .equals(latest.checkpoint().withdrawalRoot()))
+                            .ifPresent(reader -> uploadLeaves(latest, reader));
+                }
+            });
         }
     }
 

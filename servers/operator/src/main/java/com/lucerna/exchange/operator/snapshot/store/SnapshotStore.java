@@ -230,6 +230,14 @@ public final class SnapshotStore {
         }
     }
 
+    /** Like {@link #dequeueCheckpoint}, but the leaves replace those of the previous registered checkpoint. */
+    public void dequeueLatestCheckpoint(long epoch) {
+        if (leavesEpochs.contains(epoch)) {
+            volume.rename(getBaseName(epoch) + LEAVES, SnapshotFiles.REGISTERED_LEAVES_NAME);
+            leavesEpochs.remove(epoch);
+        }
+    }
+
     public void dequeueCheckpoint(long epoch) {
         if (leavesEpochs.contains(epoch)) {
             volume.delete(getBaseName(epoch) + LEAVES);
