@@ -17,6 +17,9 @@ public record OwnerFundingRequest(
         VerifyingKey ownerKey,
         long amount,
         @Nullable Ed25519Signature signature) {
+    /** The most that a request without a signature may create. */
+    public static final long MAX_FAUCET_AMOUNT = 1_000_000_000_000L;
+
     public OwnerFundingRequest withSignature(String exchangeId, SigningKey administratorKey) {
         return new OwnerFundingRequest(
                 requestId, ownerKey, amount, administratorKey.signMessage(encodeMessage(exchangeId)));

@@ -36,6 +36,12 @@ final class Ledger {
     /** Bounds the minted total and the lifetime deposits, so that no sum here or in the engine overflows. */
     static final long MAX_TOTAL = 1L << 59;
 
+    /** The rest of the supply is the administrator's. */
+    static final long MAX_FAUCET_TOTAL = MAX_TOTAL / 2;
+
+    /** One request funds all accounts of a test population, so this is far above the limit for one owner key. */
+    static final long MAX_UNSIGNED_FUNDING = 1L << 53;
+
     /** The engine has no account above this id, so a deposit to one would be lost. */
     static final int MAX_ACCOUNT_ID = Limits.MAX_ACCOUNT_ID;
 
@@ -119,7 +125,7 @@ final class Ledger {
         Digest requestDigest = Digest.computeSha256(message);
         Optional<FundingTable.Funding> earlier = fundings.findExecution(request.requestId(), requestDigest);
         if (earlier.isEmpty()) {
-            applyGrants(request.grants());
+            applyFunding(request.grants(), request.signature());
 
             fundings.putFunding(new FundingTable.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
             return new FundingReceipt(getLastDepositNumber());
@@ -138,14 +144,25 @@ final class Ledger {
     }
 
     Wallet fundOwner(OwnerFundingRequest request) {
-        checkRange("amount", request.amount(), OwnerDepositRequest.MIN_AMOUNT, MAX_TOTAL);
+        checkRange(
+                "amount",
+                request.amount(),
+                OwnerDepositRequest.MIN_AMOUNT,
+                request.signature() == null && genesis.isFaucetEnabled()
+                        ? OwnerFundingRequest.MAX_FAUCET_AMOUNT
+                        : MAX_TOTAL);
+        if (request.ownerKey().hasSmallOrder()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST,
+                    "ownerKey=" + request.ownerKey() + " has small order, so anyone could sign for it");
+        }
         byte[] message = request.encodeMessage(genesis.exchangeId());
         authorizeFunding(request.signature(), message);
         Digest requestDigest = Digest.computeSha256(message);
         int accountId = owners.findAccountId(request.ownerKey())
                 .orElseGet(() -> owners.addOwner(request.ownerKey(), request.signature() == null));
         if (fundings.findExecution(request.requestId(), requestDigest).isEmpty()) {
-            applyGrants(List.of(new Grant(accountId, request.amount(), 0)));
+            applyFunding(List.of(new Grant(accountId, request.amount(), 0)), request.signature());
             fundings.putFunding(new FundingTable.Funding(request.requestId(), requestDigest, getLastDepositNumber()));
         }
         return getWallet(accountId);
@@ -259,6 +276,21 @@ final class Ledger {
         }
         if (signature != null && !genesis.administratorKey().verifySignature(message, signature)) {
             throw new RegistryRefusalException(RefusalCode.UNAUTHORIZED, "the signature is not the administrator's");
+        }
+    }
+
+    /** A refusal rolls the grants back. */
+    private void applyFunding(List<Grant> grants, @Nullable Ed25519Signature signature) {
+        long earlierTotal = getMintedTotal();
+        applyGrants(grants);
+        if (signature == null) {
+            checkRange("the sum of an unsigned funding", getMintedTotal() - earlierTotal, 0, MAX_UNSIGNED_FUNDING);
+            if (getMintedTotal() > MAX_FAUCET_TOTAL) {
+                throw new RegistryRefusalException(
+                        RefusalCode.SUPPLY_LIMIT,
+                        "the faucet creates no money beyond mintedTotal=" + MAX_FAUCET_TOTAL
+                                + "; this funding needs the administrator's signature");
+            }
         }
     }
 

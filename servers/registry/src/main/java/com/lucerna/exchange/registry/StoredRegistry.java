@@ -80,6 +80,10 @@ public final class StoredRegistry implements AutoCloseable {
         return registry;
     }
 
+    FileJournal getLocalJournal() {
+        return local;
+    }
+
     Replication getReplication() {
         return replication;
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
@@ -156,6 +157,38 @@ class OwnerWalletTest {
             assertThat(faucet.fundOwner(new OwnerFundingRequest(1, OWNER.getVerifyingKey(), MIN_AMOUNT, null))
                             .accountId())
                     .isEqualTo(ACCOUNT_ID + 100_000);
+        }
+    }
+
+    @Test
+    void refusesAnOwnerKeyForWhichAnyoneCanSign() {
+        var request = new OwnerFundingRequest(1, new VerifyingKey(new byte[32]), MIN_AMOUNT, null);
+
+        assertRefused(
+                RefusalCode.INVALID_REQUEST,
+                () -> registry.fundOwner(request.withSignature(EXCHANGE_ID, ADMINISTRATOR_KEY)));
+    }
+
+    @Test
+    void faucetLimitsEachRequestAndLeavesHalfOfTheSupplyToTheAdministrator() {
+        try (SqliteRegistry faucet = SqliteRegistry.createInMemory(RegistryFixture.GENESIS)) {
+            var largest = new Grant(7, Ledger.MAX_UNSIGNED_FUNDING, 0);
+            assertRefused(
+                    RefusalCode.INVALID_REQUEST,
+                    () -> faucet.fundOwner(new OwnerFundingRequest(
+                            0, OWNER.getVerifyingKey(), OwnerFundingRequest.MAX_FAUCET_AMOUNT + 1, null)));
+            assertRefused(
+                    RefusalCode.INVALID_REQUEST,
+                    () -> faucet.fundAccounts(
+                            FundingRequest.createFaucetRequest(0, List.of(largest, new Grant(8, 0, 1)))));
+            for (int requestId = 1; requestId <= Ledger.MAX_FAUCET_TOTAL / Ledger.MAX_UNSIGNED_FUNDING; requestId++) {
+                faucet.fundAccounts(FundingRequest.createFaucetRequest(requestId, List.of(largest)));
+            }
+
+            assertRefused(
+                    RefusalCode.SUPPLY_LIMIT,
+                    () -> faucet.fundAccounts(FundingRequest.createFaucetRequest(0, List.of(new Grant(8, 1, 0)))));
+            assertThat(faucet.fundOwner(createFunding(0, OWNER)).balance()).isEqualTo(3 * MIN_AMOUNT);
         }
     }
 

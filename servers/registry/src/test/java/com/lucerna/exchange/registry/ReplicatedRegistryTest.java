@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -359,5 +360,24 @@ class ReplicatedRegistryTest {
 
     private static FundingRequest createFunding(long id) {
         return FundingRequest.createFaucetRequest(id, List.of(new Grant(1, 0, 1)));
+    }
+
+    @Test
+    void followerTakesOverFromALeaderWhoseJournalStalls() {
+        startAndFundVault();
+        var _ = cluster.waitForLeader(0);
+        long startNs = System.nanoTime();
+
+        // Every call of the file's journal needs this monitor.
+        synchronized (cluster.getStored(0).getLocalJournal()) {
+            cluster.waitUntil(
+                    "a follower leads",
+                    () -> cluster.getStored(1).isLeader()
+                            || cluster.getStored(2).isLeader());
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+                .as("the time to a takeover, whose timeout is 3 s")
+                .isLessThan(Duration.ofSeconds(19));
     }
 }

@@ -106,7 +106,7 @@ public final class BackgroundVerifier implements SignatureVerifier {
             }
             task.cancel(/* mayInterruptIfRunning= */ false);
         }
-        return new VerifyingKey(publicKey).verifySignature(message, signature);
+        return new VerifyingKey(publicKey).verifyWithAnyOrder(message, signature);
     }
 
     synchronized int getTaskCount() {
@@ -117,7 +117,7 @@ public final class BackgroundVerifier implements SignatureVerifier {
         byte[] ownerKey = OwnerStatement.readOwnerKey(request);
         byte[] message = OwnerStatement.encodeRequest(exchangeId, request);
         byte[] signature = OwnerStatement.readSignature(request);
-        var task = new FutureTask<>(() -> new VerifyingKey(ownerKey).verifySignature(message, signature));
+        var task = new FutureTask<>(() -> new VerifyingKey(ownerKey).verifyWithAnyOrder(message, signature));
         addTask(createTaskKey(ownerKey, message, signature), task);
         pool.execute(task);
     }

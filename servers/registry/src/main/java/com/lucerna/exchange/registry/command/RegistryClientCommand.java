@@ -12,6 +12,7 @@ import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.Wallet;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -74,6 +75,12 @@ abstract class RegistryClientCommand implements Subcommand, Callable<Integer> {
         } catch (RegistryException e) {
             throw new UserInputException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    final boolean hasAdministratorKey() {
+        return remoteOptions == null
+                && Files.isDirectory(deploymentOption.getDirectory())
+                && Files.exists(loadDeployment().getSigningKeyFile(Deployment.ADMINISTRATOR_NAME));
     }
 
     final Deployment loadDeployment() {

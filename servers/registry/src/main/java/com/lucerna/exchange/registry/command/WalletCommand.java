@@ -29,7 +29,7 @@ public final class WalletCommand extends AccountCommand {
             names = "--fund",
             paramLabel = "AMOUNT",
             description =
-                    "Creates money in the wallet, from the faucet if there is one, otherwise with the administrator's key.")
+                    "Creates money in the wallet, with the administrator's key if it is on this host, otherwise from the faucet.")
     private @Nullable BigDecimal fundingAmount;
 
     @Option(
@@ -73,10 +73,14 @@ public final class WalletCommand extends AccountCommand {
         }
     }
 
+    private boolean usesFaucet(RegistryStatus status) {
+        return status.isFaucetEnabled() && !hasAdministratorKey();
+    }
+
     private void fundWallet(Registry registry, List<Grant> grants) {
         RegistryStatus status = registry.getStatus();
         requestIdOption.sendRequest(requestId -> registry.fundAccounts(
-                status.isFaucetEnabled()
+                usesFaucet(status)
                         ? FundingRequest.createFaucetRequest(requestId, grants)
                         : FundingRequest.createSignedRequest(
                                 status.exchangeId(),
@@ -90,7 +94,7 @@ public final class WalletCommand extends AccountCommand {
         requestIdOption.sendRequest(requestId -> {
             var request = new OwnerFundingRequest(requestId, ownerKey, amount, null);
             return registry.fundOwner(
-                    status.isFaucetEnabled()
+                    usesFaucet(status)
                             ? request
                             : request.withSignature(
                                     status.exchangeId(),

@@ -32,7 +32,11 @@ public final class DatabaseFiles {
         deleteDatabase(partialFile);
         try {
             try (Database source = openInStoredMode(file)) {
-                source.executeUpdate("VACUUM INTO ?", partialFile.toString());
+                if (source.queryLong("PRAGMA user_version") == SqliteJournal.SCHEMA_VERSION) {
+                    copyJournal(new SqliteJournal(source), partialFile);
+                } else {
+                    source.executeUpdate("VACUUM INTO ?", partialFile.toString());
+                }
             }
             verifyCopy(partialFile);
             syncPath(partialFile);
@@ -40,6 +44,16 @@ public final class DatabaseFiles {
         } catch (RuntimeException e) {
             deleteDatabase(partialFile);
             throw new UserInputException("no backup was written of source=" + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static void copyJournal(SqliteJournal source, Path targetFile) {
+        var config = new SQLiteConfig();
+        config.setJournalMode(SQLiteConfig.JournalMode.MEMORY);
+        config.setSynchronous(SQLiteConfig.SynchronousMode.OFF);
+        try (var target = new Database(targetFile.toString(), config)) {
+            SqliteJournal.createSchema(target, source.getExchangeId());
+            source.copyEntries(new SqliteJournal(target)::appendEntries);
         }
     }
 

@@ -3,6 +3,7 @@ package com.lucerna.exchange.registry.journal;
 import com.lucerna.exchange.checkpoint.Digest;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** A journal in the tables of an open SQLite database. */
 final class SqliteJournal implements Journal {
@@ -66,6 +67,32 @@ final class SqliteJournal implements Journal {
     @Override
     public synchronized void appendEntries(List<JournalEntry> entries) {
         database.runInTransaction(() -> entries.forEach(this::insertEntry));
+    }
+
+    /**
+     * Passes on the entries up to the present head, or up to a later attachment if that replaces theirs meanwhile. It holds no lock while
+     * {@code writer} runs, because a reader blocks the commits of a running replica.
+     */
+    void copyEntries(Consumer<List<JournalEntry>> writer) {
+        long minCount = getHead().entryCount();
+        JournalHead head = JournalHead.createEmpty(exchangeId);
+        boolean lacksAttachment = false;
+        while (head.entryCount() < minCount || lacksAttachment) {
+            List<JournalEntry> page = readEntries(head.entryCount(), true);
+            if (page.isEmpty()) {
+                break;
+            }
+            writer.accept(page);
+            head = page.getLast().computeHead();
+            for (JournalEntry entry : page) {
+                if (!entry.attachmentDigest().equals(Digest.ZERO)) {
+                    lacksAttachment = entry.attachment().length == 0;
+                }
+            }
+        }
+        if (!head.equals(getHeadAt(head.entryCount()))) {
+            throw new DamagedJournalException("entry=" + head.entryCount() + " differs from its hash");
+        }
     }
 
     /** Recomputes the hash chain and the attachment's digest, and throws if one differs from the stored value. */

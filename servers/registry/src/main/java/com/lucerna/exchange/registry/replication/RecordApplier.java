@@ -29,7 +29,11 @@ final class RecordApplier {
     private static final int RETAINED_ENTRY_COUNT = 64;
 
     private static final long VERIFY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
+    /** Raft does not notice a stalled write to the journal, because the log has no pending write meanwhile. */
+    private static final long MIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Allows a large record a rate of 4 MB/s. */
+    private static final long STALL_TIMEOUT_NS_PER_BYTE = 250;
 
     private final RaftNode raft;
     private final RaftLog log;
@@ -46,6 +50,8 @@ final class RecordApplier {
     private long verifiedIndex;
     private boolean isIntact;
     private long taskStartNs = System.nanoTime() - VERIFY_INTERVAL_NS;
+
+    private long stallTimeoutNs;
 
     /** The call in progress. Its result runs on the log's thread. */
     private @Nullable CompletableFuture<Runnable> task;
@@ -64,7 +70,7 @@ final class RecordApplier {
     }
 
     boolean isHealthy() {
-        return isIntact && (task == null || System.nanoTime() - taskStartNs < STALL_TIMEOUT_NS);
+        return isIntact && (task == null || System.nanoTime() - taskStartNs < stallTimeoutNs);
     }
 
     /** Applies the retained records again, which is harmless. */
@@ -130,6 +136,8 @@ final class RecordApplier {
             record.clear();
             lastRecordIndex = recordIndex;
             startTask(() -> machine.applyRecord(content), isApplied -> isIntact &= isApplied);
+            stallTimeoutNs += STALL_TIMEOUT_NS_PER_BYTE
+                    * content.stream().mapToLong(array -> array.length).sum();
         }
     }
 
@@ -157,6 +165,7 @@ final class RecordApplier {
 
     private void startTask(BooleanSupplier call, Consumer<Boolean> resultHandler) {
         taskStartNs = System.nanoTime();
+        stallTimeoutNs = MIN_STALL_TIMEOUT_NS;
         task = CompletableFuture.supplyAsync(
                 () -> {
                     boolean result = call.getAsBoolean();

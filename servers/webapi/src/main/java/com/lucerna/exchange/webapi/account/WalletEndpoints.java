@@ -24,7 +24,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The calls that need no API key: wallets are public, a deposit carries its owner's signature, and a claim pays only the account's own wallet. */
 public final class WalletEndpoints {
-    private static final long MAX_FAUCET_AMOUNT = 1_000_000_000_000L;
 
     private final RegistryCalls calls;
 
@@ -65,7 +64,7 @@ public final class WalletEndpoints {
                 .put("exchangeId", status.exchangeId())
                 .put("hasFaucet", status.isFaucetEnabled())
                 .put("minAmount", Json.formatCash(OwnerDepositRequest.MIN_AMOUNT))
-                .put("maxFaucetAmount", Json.formatCash(MAX_FAUCET_AMOUNT))
+                .put("maxFaucetAmount", Json.formatCash(OwnerFundingRequest.MAX_FAUCET_AMOUNT))
                 .put("latestEpoch", status.latestEpoch());
     }
 
@@ -93,10 +92,6 @@ public final class WalletEndpoints {
                 RegistryCalls.getPublicKey(parameters, "ownerKey"),
                 Decimals.toCashUnits(parameters.getDecimal("amount")),
                 null);
-        if (request.amount() > MAX_FAUCET_AMOUNT) {
-            throw new ApiException(
-                    ApiException.BAD_PARAMETER, "amount exceeds " + Json.formatCash(MAX_FAUCET_AMOUNT) + ".");
-        }
         return calls.startTransfer(registry -> formatWallet(registry.fundOwner(request)));
     }
 
