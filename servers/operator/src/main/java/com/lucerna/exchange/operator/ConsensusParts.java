@@ -10,6 +10,7 @@ import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.HashStage;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.PrefetchHints;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.handoff.CommitSender;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.LogImporter;
@@ -135,7 +136,7 @@ final class ConsensusParts {
                         OperatorNode.SIGNATURE_VERIFIER,
                         spec.cluster().rulesVersion()),
                 engineDecorator,
-                standbys.getArchivePin()::isUnarchived);
+                state -> standbys.getArchivePin().isUnarchived(state) || isNeededByArchives(state.getPosition()));
         backfill = new LogBackfill(log, peers, restorer.getPeerLogs(), clock);
         backfillServer = new BackfillServer(spec.getOperatorCount(), raft, log, peers);
         replica.setBackfill(backfill);
@@ -144,7 +145,7 @@ final class ConsensusParts {
         clusterLogSpace = new ClusterLogSpace(spec, raft, appender, logSpace);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, clusterLogSpace);
         witnesses = new CommitWitnesses(spec, raft, log, replica);
-        catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots, standbys.getArchivePin()::isUnarchived);
+        catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots, this::isNeededByArchives);
         peerMajority = new PeerMajority(spec.getOperatorCount());
         health = new NodeHealthMonitor(
                 spec, raft, gateways, registry::getPollCount, appender::getDoneBytes, clock.nanoTime());
@@ -193,5 +194,12 @@ final class ConsensusParts {
         status = new StatusPublisher(spec, this);
         orderPort.setMajorityCheck(status::hasMajority);
         orderPort.setLeadershipRequestHandler(health::requestLeadership);
+    }
+
+    /** Returns whether the archives need an entry up to {@code position}, so that no snapshot may replace the log. */
+    private boolean isNeededByArchives(long position) {
+        ArchivePin pin = standbys.getArchivePin();
+        return pin.isUnarchived(position)
+                || (!logSpace.isClosedToPins() && pin.getSecondCopyPin().isCopyMissing(position));
     }
 }

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,8 +22,8 @@ final class LogPruner {
     }
 
     /**
-     * Prunes behind a checkpoint that a majority holds, except what no archive has and, while space lasts, what a connected
-     * operator needs.
+     * Prunes behind a checkpoint that a majority holds, except what no archive has and, while space lasts, what only one
+     * archive has or a connected operator needs.
      */
     void pruneLog() {
         long damagedIndex = damagedIndexSupplier.getAsLong();
@@ -32,12 +33,17 @@ final class LogPruner {
 
         isLogSpaceLow.set(parts.logSpace.isLow());
         parts.snapshots.setLogFull(parts.logSpace.isExhausted());
+        ArchivePin archivePin = parts.standbys.getArchivePin();
+        parts.snapshots.setRegistrablePosition(archivePin.getRegistrablePosition());
         SnapshotStatus status = parts.snapshots.getStatus();
         long index =
                 Math.min(status.prunableIndex(), parts.replica.getProgress().getVerifiedIndex());
         // The source cluster keeps what a standby has imported, so that pin lasts only while space does.
         if (!parts.replica.isLoaded() || parts.replica.getControlEntries().isActivated()) {
-            index = Math.min(index, parts.standbys.getArchivePin().getPrunableIndex());
+            index = Math.min(index, archivePin.getPrunableIndex());
+            if (!parts.logSpace.isClosedToPins()) {
+                index = Math.min(index, archivePin.getSecondCopyPin().getPrunableIndex());
+            }
         }
         if (!parts.logSpace.isClosedToPins()) {
             if (parts.standbys.isPinning(status.certifiedEpoch())) {

@@ -238,6 +238,14 @@ final class OperatorReporter {
             // No archive reports to an operator that recovers.
             consensus.standbys.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
         }
+        if (raft.isRecovered() && replica.getControlEntries().isActivated()) {
+            consensus
+                    .standbys
+                    .getArchivePin()
+                    .getSecondCopyPin()
+                    .findAlarm(consensus.log.getBaseIndex(), clock.nanoTime())
+                    .ifPresent(alarms::add);
+        }
         if (consensus.logSpace.isAlarmDue()) {
             alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " of budgetBytes="
                     + consensus.logSpace.getBudgetBytes() + " until a checkpoint is signed and archived.");

@@ -26,6 +26,7 @@ import com.lucerna.exchange.protocol.sbe.ReadmissionQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadmissionReplyDecoder;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.link.OperatorLink;
+import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.transport.Link;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -109,6 +110,9 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .failedDelayNs(health.failedDelayNs())
                 .leaderPriority(health.priority());
         WatermarkFields.encodeWatermark(parts.standbys.getArchivePin().getWatermark(), peerStatusEncoder);
+        ArchiveWatermark secondCopy =
+                parts.standbys.getArchivePin().getSecondCopyPin().getWatermark();
+        peerStatusEncoder.secondCopyPosition(secondCopy.position()).secondCopyTimeMs(secondCopy.timeMs());
         parts.witnesses.encodeEntries(peerStatusEncoder);
         parts.peers.sendMessage(peerId, peerStatusEncoder);
     }
@@ -165,6 +169,10 @@ final class PeerProtocol implements OperatorLink.Handler {
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
         parts.standbys.getArchivePin().mergeWatermark(WatermarkFields.decodeWatermark(status));
+        parts.standbys
+                .getArchivePin()
+                .getSecondCopyPin()
+                .advanceWatermark(status.secondCopyPosition(), status.secondCopyTimeMs());
         parts.restorer.getPeerLogs().recordStatus(peerId, status, parts.clock.nanoTime());
         // An earlier release sends no hasState.
         boolean hasState = status.hasState() == Flag.YES || status.position() > 0;

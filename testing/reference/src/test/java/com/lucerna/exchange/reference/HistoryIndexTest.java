@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -354,6 +355,21 @@ final class HistoryIndexTest {
             HistoryPage<PublicTrade> page = history.readPage(0, HistoryQuery.TRADES);
             assertThat(page.gaps()).containsExactly(new HistoryPage.Gap(0, expiryTimeMs - 1));
             assertThat(page.rows()).isNotEmpty().allMatch(trade -> trade.timeMs() >= expiryTimeMs);
+        }
+    }
+
+    @Test
+    void clockThatWasAheadHidesNoLaterRow() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.expiryTimeMs = history.getTimeMs(200) + TimeUnit.DAYS.toMillis(335);
+            history.archiveEntries(0, 200);
+            history.expiryTimeMs = 0;
+            history.restartIndexer();
+            history.archiveEntries(200, history.getEntryCount());
+
+            HistoryPage<PublicTrade> page = history.readPage(0, HistoryQuery.TRADES);
+            assertThat(page.rows()).isNotEmpty();
+            assertThat(page.gaps()).singleElement().matches(gap -> gap.toTimeMs() <= history.getTimeMs(200));
         }
     }
 

@@ -91,7 +91,7 @@ public final class LogEntry {
     }
 
     /** Returns a number that differs between the entries of successive leaders, also of different clusters. */
-    long getTermId() {
+    public long getTermId() {
         return (long) getGeneration() << Short.SIZE
                 | Short.toUnsignedInt(buffer.getShort(offset + TERM_OFFSET, LITTLE_ENDIAN));
     }

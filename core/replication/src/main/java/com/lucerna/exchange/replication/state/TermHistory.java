@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /**
@@ -47,11 +48,18 @@ public record TermHistory(List<TermStart> starts) {
      * if the position precedes every recorded term, and 0 under rules that record none.
      */
     public long getMinTimeMs(long position) {
+        return findStart(position).map(TermStart::timeMs).orElse(starts.isEmpty() ? 0 : Long.MAX_VALUE);
+    }
+
+    /** Returns the first position of the term that has {@code position}, or 0 if that is not recorded. */
+    public long getStartPosition(long position) {
+        return findStart(position).map(TermStart::position).orElse(0L);
+    }
+
+    private Optional<TermStart> findStart(long position) {
         return starts.reversed().stream()
                 .filter(start -> start.position() <= position)
-                .mapToLong(TermStart::timeMs)
-                .findFirst()
-                .orElse(starts.isEmpty() ? 0 : Long.MAX_VALUE);
+                .findFirst();
     }
 
     /**

@@ -136,6 +136,7 @@ final class ArchiveServer {
         historyServer = new HistoryServer(
                 store,
                 indexer,
+                logCopier::isLogCompared,
                 archiveClock::getRowExpiryTimeMs,
                 serverNetwork,
                 createExecutor("history-reader", READER_THREAD_COUNT),

@@ -81,7 +81,7 @@ public final class HistoryIndexer implements Agent {
     /** A start before this position would lead into a hole. */
     private long minStartPosition;
 
-    private int truncationCount;
+    private volatile int truncationCount;
     private long submittedPosition;
     private long lastSubmitNs;
     private long retryTimeNs;
@@ -141,9 +141,9 @@ public final class HistoryIndexer implements Agent {
         progressListener = listener;
     }
 
-    /** Any thread may call it. */
+    /** Any thread may call it. The rows of a truncated log count for nothing, also before this agent has noticed that. */
     public IndexedState getIndexedState() {
-        return indexed;
+        return truncationCount == log.getTruncationCount() ? indexed : IndexedState.NONE;
     }
 
     /** Returns the position of the entry that the engine is executing, or {@link EngineStallDetector#IDLE}. Thread-safe. */
@@ -165,10 +165,10 @@ public final class HistoryIndexer implements Agent {
     public int doWork() {
         try {
             if (truncationCount != log.getTruncationCount()) {
+                endRun();
                 truncationCount = log.getTruncationCount();
                 minStartPosition = 0;
                 retryTimeNs = clock.nanoTime();
-                endRun();
             }
             if (mismatchedState != null && clock.nanoTime() - nextAdoptionCheckNs >= 0) {
                 nextAdoptionCheckNs = clock.nanoTime() + ADOPTION_CHECK_INTERVAL_NS;

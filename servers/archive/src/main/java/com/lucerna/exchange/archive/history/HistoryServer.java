@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -23,7 +24,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the gateways' history reads. A read waits until the index covers the leader's position at its start (P4). */
+/**
+ * Serves the gateways' history reads. A read waits until the index covers the leader's position at its start (P4), and while
+ * the archived entries may be replaced ones.
+ */
 public final class HistoryServer extends FrameListener implements Agent {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryServer.class);
     private static final long WAIT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -44,6 +48,7 @@ public final class HistoryServer extends FrameListener implements Agent {
 
     private final IndexStore store;
     private final HistoryIndexer indexer;
+    private final BooleanSupplier isLogCompared;
     private final LongSupplier expiryTimeSupplier;
     private final Network network;
     private final Executor readExecutor;
@@ -60,6 +65,7 @@ public final class HistoryServer extends FrameListener implements Agent {
     public HistoryServer(
             IndexStore store,
             HistoryIndexer indexer,
+            BooleanSupplier isLogCompared,
             LongSupplier expiryTimeSupplier,
             Network network,
             Executor readExecutor,
@@ -67,6 +73,7 @@ public final class HistoryServer extends FrameListener implements Agent {
             Runnable wakeAgents) {
         this.store = store;
         this.indexer = indexer;
+        this.isLogCompared = isLogCompared;
         this.expiryTimeSupplier = expiryTimeSupplier;
         this.network = network;
         this.readExecutor = readExecutor;
@@ -78,7 +85,8 @@ public final class HistoryServer extends FrameListener implements Agent {
     @Override
     public int doWork() {
         int workCount = network.poll();
-        HistoryIndexer.IndexedState indexed = indexer.getIndexedState();
+        HistoryIndexer.IndexedState indexed =
+                isLogCompared.getAsBoolean() ? indexer.getIndexedState() : HistoryIndexer.IndexedState.NONE;
         long awaitedPosition = Long.MAX_VALUE;
         for (int count = waitingReads.size(); count > 0; count--) {
             Read read = waitingReads.remove();

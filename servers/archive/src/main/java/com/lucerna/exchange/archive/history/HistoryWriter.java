@@ -166,7 +166,8 @@ final class HistoryWriter {
     }
 
     private Runnable finishRows() {
-        expiryTimeMs = Math.max(expiryTimeMs, expiryTimeSupplier.getAsLong());
+        // A wall clock that is ahead cannot have deleted rows that are written later.
+        expiryTimeMs = Math.min(Math.max(expiryTimeMs, expiryTimeSupplier.getAsLong()), timeMs + 1);
         rows.add(new IndexProgress(
                         position,
                         timeMs,

@@ -3,6 +3,7 @@ package com.lucerna.exchange.archive.source;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogCursor;
 import com.lucerna.exchange.archive.log.LogWriter;
+import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -46,7 +47,7 @@ final class EntryMerger {
 
     private boolean isPrefixCommon;
 
-    /** Whether an archived entry that the operators have pruned is older than their term at its position. */
+    /** Whether an archived entry that the operators have pruned is not of their term at its position. */
     private boolean hasOutdatedEntry;
 
     /** Whether the stream began at entries that the archive cannot read. If the next one differs, the fork may be anywhere before it. */
@@ -84,7 +85,7 @@ final class EntryMerger {
     }
 
     /** Returns whether the cluster may have replaced archived entries. */
-    private boolean mayHaveFork() {
+    boolean mayHaveFork() {
         return conflictPosition != 0 || unconfirmedPosition >= 0 || isHistoryReplaced();
     }
 
@@ -92,10 +93,27 @@ final class EntryMerger {
         return hasOutdatedEntry || history.isReplaced();
     }
 
-    /** Takes an operator's answer that it has pruned {@code position}, whose entry is no older than {@code minTimeMs}. */
-    void checkPrunedEntry(long position, long minTimeMs) {
+    /**
+     * Takes an operator's answer that it has pruned {@code position}, whose term starts at {@code termStartPosition}, unless that
+     * is 0, and at {@code minTimeMs}.
+     */
+    void checkPrunedEntry(long position, long termStartPosition, long minTimeMs) {
         if (position == log.getLastPosition() && position > 0) {
-            hasOutdatedEntry |= log.getLastTimeMs() < minTimeMs;
+            hasOutdatedEntry |=
+                    log.getLastTimeMs() < minTimeMs || isOfAnotherTerm(position, termStartPosition, minTimeMs);
+        }
+    }
+
+    /** Unlike the order of log times, this holds also if a leader's clock was behind the entries that it replaced. */
+    private boolean isOfAnotherTerm(long position, long termStartPosition, long termStartTimeMs) {
+        try (var termCursor = new LogCursor(log)) {
+            LogEntry start = termCursor.readIntactEntry(termStartPosition);
+            if (start == null || start.getTimeMs() != termStartTimeMs) {
+                return start != null;
+            }
+            long termId = start.getTermId();
+            LogEntry last = termCursor.readIntactEntry(position);
+            return last != null && last.getKind() != EntryKind.COMMIT && last.getTermId() != termId;
         }
     }
 
@@ -242,6 +260,9 @@ final class EntryMerger {
         } else if (checkpointPosition >= position) {
             boolean isOwed = log.getLastPosition() > 0 && owedPosition > position;
             resumePosition = isOwed ? Math.min(owedPosition, checkpointPosition + 1) : checkpointPosition + 1;
+        } else if (position > 1 && owedPosition > position) {
+            // No later checkpoint is registered until an archive has its entries.
+            resumePosition = owedPosition;
         }
     }
 

@@ -65,6 +65,7 @@ public final class LogCopier implements Agent {
     private final EntryRun entries = new EntryRun();
     private volatile @Nullable LogSource source;
     private volatile long comparedPosition;
+    private volatile boolean isLogCompared;
     private long firstEntryPosition;
     private int firstGeneration;
     private int lastGeneration;
@@ -145,6 +146,14 @@ public final class LogCopier implements Agent {
         return comparedPosition;
     }
 
+    /**
+     * Returns whether an operator that is still connected has confirmed the last entry. A rollback restarts the operators, so
+     * no earlier comparison counts, and none relies on a clock. Any thread may call it.
+     */
+    public boolean isLogCompared() {
+        return isLogCompared;
+    }
+
     @Override
     public int doWork() throws IOException {
         int workCount = network.poll();
@@ -162,6 +171,8 @@ public final class LogCopier implements Agent {
         if (current == null ? merger.prepareStream() : !isUsable(current, nowNs)) {
             switchSource(current, nowNs);
         }
+        boolean hasStreamReachedEnd = source != null && receivedBytes > 0 && nextPosition > log.getLastPosition();
+        isLogCompared = !merger.mayHaveFork() && (hasStreamReachedEnd || isLastEntryVerified());
         return workCount;
     }
 
@@ -345,7 +356,7 @@ public final class LogCopier implements Agent {
             stopStream();
         } else if (decoder.isPruned() == Flag.YES) {
             sender.prunedPosition = nextPosition;
-            merger.checkPrunedEntry(nextPosition, decoder.minTimeMs());
+            merger.checkPrunedEntry(nextPosition, decoder.termStartPosition(), decoder.minTimeMs());
             stopStream();
         } else if (grantedBytes - receivedBytes < WINDOW_BYTES * 3L / 4) {
             grantedBytes = receivedBytes + WINDOW_BYTES;

@@ -72,6 +72,7 @@ class LogCopierTest {
     private int exportingPort;
     private long replyDelayMs;
     private int unreachablePort;
+    private boolean areOperatorsSilent;
     private long prunedPosition;
     private long forkPosition = Long.MAX_VALUE;
     /** How much later than the replaced entries the operators' entries from {@link #forkPosition} on are. */
@@ -83,6 +84,7 @@ class LogCopierTest {
     private int exportedEntryCount;
     private long owedPosition;
     private long termStartTimeMs;
+    private long termStartPosition;
     private long removedSnapshotPosition;
     private @Nullable PeerExporter peerArchive;
 
@@ -301,6 +303,61 @@ class LogCopierTest {
                     .isEqualTo(LongStream.rangeClosed(firstMissingPosition, 18)
                             .boxed()
                             .toList());
+        }
+    }
+
+    /** The same, but the new term's first entry is older than the last one that it replaced. */
+    @ParameterizedTest(name = "isReplaced={0}")
+    @CsvSource({"true, 5", "false, 11"})
+    void dropsReplacedEntriesAlsoIfTheLeadersClockWasBehind(boolean isReplaced, long firstMissingPosition)
+            throws IOException {
+        forkPosition = isReplaced ? 8 : Long.MAX_VALUE;
+        forkDelayMs = -1;
+        termStartPosition = 8;
+        termStartTimeMs = createCurrentEntry(termStartPosition).getTimeMs();
+        try (var archive = new LaggingArchive(18)) {
+            confirmedPosition = 4;
+
+            assertThat(archive.runForMs(20_000))
+                    .startsWith(firstMissingPosition)
+                    .endsWith(18L);
+        }
+    }
+
+    /** The operators' log ends before the archive's, and their next entry has an earlier time than its last. */
+    @Test
+    void servesNoReplacedEntryBeforeItHasComparedThem() throws IOException {
+        forkPosition = 8;
+        try (var archive = new LaggingArchive(ARCHIVED_POSITION, 0, 0, 8)) {
+            assertThat(archive.copier.isLogCompared()).isFalse();
+            archive.runForMs(5_000);
+            assertThat(archive.copier.isLogCompared()).isFalse();
+
+            lastPosition = LAST_POSITION;
+            archive.runForMs(5_000);
+            assertThat(TestEntries.readHistoryNumbers(archive.log)).isEqualTo(listCurrentHistoryNumbers());
+            assertThat(archive.copier.isLogCompared()).isTrue();
+        }
+    }
+
+    @Test
+    void comparisonEndsWithTheLinksToTheOperators() throws IOException {
+        try (var archive = new LaggingArchive(0)) {
+            archive.runForMs(2_000);
+            assertThat(archive.copier.isLogCompared()).isTrue();
+
+            areOperatorsSilent = true;
+            archive.runForMs(10_000);
+            assertThat(archive.copier.isLogCompared()).isFalse();
+        }
+    }
+
+    /** The archive that had position 107 is down, so the checkpoint of position 103 stays the latest. */
+    @Test
+    void resumesAtTheOwedPositionIfTheLatestCheckpointIsPruned() throws IOException {
+        owedPosition = 108;
+        try (var archive = new LaggingArchive(100, 105, 103, 120)) {
+            assertThat(archive.runForMs(5_000)).containsExactly(101L, 102L, 103L, 104L, 105L);
         }
     }
 
@@ -542,6 +599,12 @@ class LogCopierTest {
                 case "getPeer" -> new PeerIdentity(PeerIdentity.Role.OPERATOR, port / 100, port % 100);
                 case "equals" -> System.identityHashCode(proxy) == System.identityHashCode(arguments[0]);
                 case "send" -> scheduleReply(copyFrame(arguments));
+                case "close" -> {
+                    if (areOperatorsSilent) {
+                        events.add(new Event(nowMs, () -> listener.onClose((Link) proxy, "closed")));
+                    }
+                    yield null;
+                }
                 default -> null;
             });
             operatorEnd = createProxy(Link.class, (_, method, arguments) -> {
@@ -564,7 +627,7 @@ class LogCopierTest {
         }
 
         void sendStatus() {
-            if (port == unreachablePort) {
+            if (port == unreachablePort || areOperatorsSilent) {
                 return;
             }
             long position = port / 100 == 1 && exportingPort / 100 == 2 ? ARCHIVED_POSITION + 1 : lastPosition;
@@ -601,6 +664,7 @@ class LogCopierTest {
             frame.getEncoder()
                     .streamId(request.streamId())
                     .isPruned(FrameWriter.toFlag(isPruned))
+                    .termStartPosition(termStartPosition)
                     .minTimeMs(termStartTimeMs);
             long sentBytes = 0;
             for (long position = request.fromPosition();

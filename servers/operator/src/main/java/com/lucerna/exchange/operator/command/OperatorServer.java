@@ -45,6 +45,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -196,7 +197,11 @@ final class OperatorServer {
         pin.restoreWatermark(file.loadWatermark());
         Runnable updatePin = () -> {
             try {
-                if (!credentials.reloadManifest().archives().isEmpty()) {
+                List<Integer> archiveIds = credentials.reloadManifest().archives().stream()
+                        .map(DeploymentManifest.Archive::id)
+                        .toList();
+                pin.getSecondCopyPin().setArchiveIds(archiveIds);
+                if (!archiveIds.isEmpty()) {
                     pin.enablePin();
                 }
                 file.saveWatermark(pin.getStoredWatermark());

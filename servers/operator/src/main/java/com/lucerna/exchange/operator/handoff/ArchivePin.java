@@ -5,16 +5,13 @@ import com.lucerna.exchange.replication.state.ArchiveProgress;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterState;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
- * The part of the log that no archive holds yet. Archives report input positions and the log is pruned by epoch, so
- * this keeps samples of both. The entry at the archived position stays too, because an archive compares it on resuming.
+ * The part of the log that no archive holds yet.
  *
  * <p>The {@link ArchiveWatermark} decides. The log makes it durable at each epoch end. Between those, reports of archives
  * and the watermarks of other operators advance it, because a full follower or a retired cluster receives no entry.
@@ -25,27 +22,28 @@ public final class ArchivePin {
     /** The operators whose alarm contains this text accept that declaration. */
     public static final String DECLARATION_COMMAND = "lucerna declare-lost archives";
 
-    private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(15);
-    private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int MAX_SAMPLE_COUNT = 4096;
-
-    private record Sample(long epoch, long position, long logTimeMs, long logIndex, long timeNs) {}
-
-    /** The samples that are not released, the oldest first. */
-    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-
+    private final LogSamples samples = new LogSamples();
+    private final SecondCopyPin secondCopy = new SecondCopyPin(this::getWatermark);
     private final Map<Integer, ArchiveSlot> slots = new TreeMap<>();
 
     private ArchiveWatermark watermark = ArchiveWatermark.INITIAL;
     private ArchiveProgress loggedProgress = ArchiveProgress.INITIAL;
     private volatile boolean isArchiveConfigured;
     private volatile ArchiveWatermark storedWatermark = ArchiveWatermark.INITIAL;
-    private long releasedIndex;
-    private long neededEpoch;
+
+    /**
+     * The last position of an archive that continues the watermark, even if it lacks earlier entries or does not tell. It
+     * releases nothing, but it gets a snapshot only from a registered checkpoint.
+     */
+    private long continuedPosition;
 
     /** Any thread may call it. */
     public void enablePin() {
         isArchiveConfigured = true;
+    }
+
+    public SecondCopyPin getSecondCopyPin() {
+        return secondCopy;
     }
 
     public ArchiveWatermark getWatermark() {
@@ -79,6 +77,7 @@ public final class ArchivePin {
             mergeWatermark(loggedProgress.watermark());
             slots.clear();
             loggedProgress.slots().forEach(slot -> slots.put(slot.archiveId(), slot));
+            secondCopy.applySlots(slots.values());
         }
         if (!storedWatermark.equals(getWatermark())) {
             storedWatermark = watermark;
@@ -117,13 +116,8 @@ public final class ArchivePin {
     /** Notes the last committed position, its log time, the epoch in progress after it, and a log index that is not after it. */
     void sampleState(long epoch, long position, long logTimeMs, long logIndex, long nowNs) {
         releaseSamples();
-        Sample last = samples.peekLast();
-        if (last == null || (position > last.position() && nowNs - last.timeNs() >= SAMPLE_INTERVAL_NS)) {
-            if (samples.size() == MAX_SAMPLE_COUNT) {
-                dropAlternateSamples();
-            }
-            samples.addLast(new Sample(epoch, position, logTimeMs, logIndex, nowNs));
-        }
+        samples.addStateSample(epoch, position, logTimeMs, logIndex, nowNs);
+        secondCopy.samples.addStateSample(epoch, position, logTimeMs, logIndex, nowNs);
     }
 
     /**
@@ -131,31 +125,35 @@ public final class ArchivePin {
      * report would release a later sample.
      */
     void sampleSnapshot(long endedEpoch, long endPosition, long endTimeMs, long endIndex, long nowNs) {
-        Sample last = samples.peekLast();
-        if (samples.size() < MAX_SAMPLE_COUNT
-                && endIndex - 1 > releasedIndex
-                && (last == null || last.position() < endPosition - 1)) {
-            samples.addLast(new Sample(endedEpoch, endPosition - 1, endTimeMs, endIndex - 1, nowNs));
-        }
+        var sample = new LogSamples.Sample(endedEpoch, endPosition - 1, endTimeMs, endIndex - 1, nowNs);
+        samples.addSnapshotSample(sample);
+        secondCopy.samples.addSnapshotSample(sample);
     }
 
     /** Forgets the entries from {@code firstRemovedIndex} on, which the log has replaced. */
     public void recordTruncation(long firstRemovedIndex) {
-        samples.removeIf(sample -> sample.logIndex() >= firstRemovedIndex);
-        releasedIndex = Math.min(releasedIndex, firstRemovedIndex - 1);
+        samples.recordTruncation(firstRemovedIndex);
+        secondCopy.samples.recordTruncation(firstRemovedIndex);
     }
 
     /** Returns whether the archives still need entries of {@code epoch} or earlier. */
     boolean isPinning(long epoch) {
-        return isEnabled() && neededEpoch <= epoch;
+        return isEnabled() && samples.getNeededEpoch() <= epoch;
     }
 
     /** Returns whether the archives may lack an entry up to {@code position}. */
     public boolean isUnarchived(long position) {
-        Sample first = samples.peekFirst();
-        return isEnabled()
-                && (watermark.position() < position
-                        || (first != null && first.position() <= position && !isArchived(first)));
+        return isEnabled() && samples.getCoveredPosition(watermark) < position;
+    }
+
+    /**
+     * Returns the highest position of a checkpoint that may be registered. A restore must reach the latest registered one, and
+     * after the loss of the operators' disks only an archive has its entries.
+     */
+    public long getRegistrablePosition() {
+        return getWatermark().awaitsArchive()
+                ? Math.max(samples.getCoveredPosition(watermark), continuedPosition)
+                : Long.MAX_VALUE;
     }
 
     /** The same for the entries up to a snapshot, which may be this operator's first evidence of an archive. */
@@ -164,25 +162,14 @@ public final class ArchivePin {
         return isUnarchived(snapshot.getPosition());
     }
 
-    private boolean isArchived(Sample sample) {
-        return watermark.coversEntry(sample.position(), sample.logTimeMs());
-    }
-
     /** Returns the highest log index that may be pruned. */
     public long getPrunableIndex() {
-        return isEnabled() ? releasedIndex : Long.MAX_VALUE;
-    }
-
-    private void dropAlternateSamples() {
-        for (int count = 0; count < MAX_SAMPLE_COUNT / 2; count++) {
-            samples.addLast(samples.removeFirst());
-            samples.removeFirst();
-        }
+        return isEnabled() ? samples.getReleasedIndex() : Long.MAX_VALUE;
     }
 
     /** Releases the pin, here and on every operator that learns of it, until any archive has caught up. */
     public void declareArchivesLost() {
-        Sample last = samples.peekLast();
+        LogSamples.Sample last = samples.findLastSample().orElse(null);
         watermark = watermark.discardHistory(
                 ArchiveMode.LOST, last == null ? 0 : last.position(), last == null ? 0 : last.logTimeMs());
         slots.clear();
@@ -194,6 +181,11 @@ public final class ArchivePin {
         if (slot.position() > 0) {
             slots.put(slot.archiveId(), slot);
             watermark = watermark.applySlot(slot);
+            if (slot.continuousPosition() <= watermark.position() + 1
+                    || slot.firstPosition() == ArchiveWatermark.ANY_START) {
+                continuedPosition = Math.max(continuedPosition, slot.position());
+            }
+            secondCopy.applySlots(slots.values());
             releaseSamples();
         }
     }
@@ -208,13 +200,8 @@ public final class ArchivePin {
     }
 
     private void releaseSamples() {
-        while (!samples.isEmpty()
-                && samples.getFirst().position() < watermark.position()
-                && isArchived(samples.getFirst())) {
-            Sample released = samples.removeFirst();
-            neededEpoch = released.epoch();
-            releasedIndex = released.logIndex();
-        }
+        samples.releaseSamples(watermark);
+        secondCopy.releaseSamples();
     }
 
     private String describeRejection() {
@@ -232,13 +219,9 @@ public final class ArchivePin {
         if (!getWatermark().awaitsArchive()) {
             return Optional.empty();
         }
-        return samples.stream()
-                .filter(sample -> !isArchived(sample))
-                .findFirst()
-                .filter(sample -> nowNs - sample.timeNs() >= ALARM_DELAY_NS)
-                .map(sample -> ALARM_PREFIX + sample.position() + " after delayS="
-                        + TimeUnit.NANOSECONDS.toSeconds(nowNs - sample.timeNs())
-                        + "; the log is kept, and orders are refused once it is full. Start the archive. Only if its disk is lost for good, accept a hole in the history with '"
+        return samples.findOverdueSample(watermark, nowNs)
+                .map(sample -> ALARM_PREFIX + sample.describeDelay(nowNs)
+                        + "; the log is kept, withdrawals wait, and orders are refused once the log is full. Start the archive. Only if its disk is lost for good, accept a hole in the history with '"
                         + DECLARATION_COMMAND + "'." + describeRejection());
     }
 }

@@ -12,6 +12,7 @@ import com.lucerna.exchange.replication.link.DataFrameBuilder;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.TermHistory;
 import com.lucerna.exchange.transport.Link;
 
 /** One stream of verified entries to the leader of a standby cluster, each with the output hash expected after it. */
@@ -88,14 +89,11 @@ final class LogExport implements AutoCloseable {
         isCaughtUp = nextIndex > progress.getVerifiedIndex();
         lastSendNs = nowNs;
         if (isPruned || !frame.isEmpty()) {
+            TermHistory terms = replica.getSubmittedState().getTermHistory();
             frame.getEncoder()
                     .isPruned(FrameWriter.toFlag(isPruned))
-                    .minTimeMs(
-                            isPruned
-                                    ? replica.getSubmittedState()
-                                            .getTermHistory()
-                                            .getMinTimeMs(nextPosition)
-                                    : 0);
+                    .minTimeMs(isPruned ? terms.getMinTimeMs(nextPosition) : 0)
+                    .termStartPosition(isPruned ? terms.getStartPosition(nextPosition) : 0);
             frame.sendFrame(link);
         }
         return readCount;

@@ -32,6 +32,9 @@ public interface SnapshotService {
      */
     void setSignablePosition(long position);
 
+    /** Allows the registration of the checkpoints up to this input position. Later ones stay queued. */
+    void setRegistrablePosition(long position);
+
     /** Reports the last epoch that the committed log has ended, whose snapshot a fast replay may have skipped. */
     void setEndedEpoch(long epoch);
 

@@ -166,6 +166,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     @Override
+    public void setRegistrablePosition(long position) {
+        publisher.setRegistrablePosition(position);
+    }
+
+    @Override
     public void setEndedEpoch(long epoch) {
         endedEpoch.setRelease(epoch);
     }

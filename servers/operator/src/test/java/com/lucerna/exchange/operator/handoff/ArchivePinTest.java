@@ -314,6 +314,29 @@ class ArchivePinTest {
     }
 
     @Test
+    void allowsACheckpointOnlyIfTheArchivesHaveEachEntryUpToIt() {
+        assertThat(pin.getRegistrablePosition()).isEqualTo(Long.MAX_VALUE);
+        pin.recordReport(createReport(20, 1, 1));
+        assertThat(listInformedPins()).allMatch(each -> each.getRegistrablePosition() == 20);
+
+        pin.recordReport(createReport(90, 22, 22));
+        assertThat(pin.getRegistrablePosition()).isEqualTo(20);
+        pin.recordReport(createReport(90, 21, 21));
+        assertThat(pin.getRegistrablePosition()).isEqualTo(90);
+        pin.declareArchivesLost();
+        assertThat(pin.getRegistrablePosition()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void watermarkOfAReplacedHistoryAllowsNoLaterCheckpoint() {
+        pin.mergeWatermark(ArchiveWatermark.INITIAL.expectArchive().advanceTo(100, 1_000));
+        pin.sampleState(4, 40, 400, 40, 0);
+        pin.sampleState(7, 70, 2_000, 70, SECOND_NS);
+
+        assertThat(pin.getRegistrablePosition()).isEqualTo(40);
+    }
+
+    @Test
     void truncationWithdrawsTheReleaseOfReplacedIndexes() {
         pin.enablePin();
         pin.sampleState(7, 70, 0, 70, 0);

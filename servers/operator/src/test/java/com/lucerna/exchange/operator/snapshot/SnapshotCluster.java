@@ -103,6 +103,7 @@ final class SnapshotCluster implements AutoCloseable {
                     () -> nowNs,
                     new Metrics());
             agent.setSignablePosition(Long.MAX_VALUE);
+            agent.setRegistrablePosition(Long.MAX_VALUE);
         }
 
         private Volume createFailingVolume() {

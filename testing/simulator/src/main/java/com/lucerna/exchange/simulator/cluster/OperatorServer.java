@@ -258,6 +258,14 @@ public final class OperatorServer extends Server {
         }
     }
 
+    /** The same, for the archives with the ids 0 and 1. */
+    public void expectTwoArchives() {
+        expectArchive();
+        if (node != null) {
+            node.getArchivePin().getSecondCopyPin().setArchiveIds(List.of(0, 1));
+        }
+    }
+
     /** Tells the running operator that an archive holds all that it has verified. */
     public void reportArchivedLog() {
         reportArchivedLog(1);
@@ -265,11 +273,15 @@ public final class OperatorServer extends Server {
 
     /** The same, for an archive that starts at {@code firstPosition}. */
     public void reportArchivedLog(long firstPosition) {
+        reportArchivedLog(0, firstPosition);
+    }
+
+    public void reportArchivedLog(int archiveId, long firstPosition) {
         if (node != null) {
             OperatorReport report = node.createReport();
             node.getArchivePin()
                     .recordReport(new ArchiveSlot(
-                            0,
+                            archiveId,
                             firstPosition,
                             firstPosition,
                             report.verifiedPosition(),

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** One run: an exchange whose size, speeds, workload and faults all derive from a seed. */
 public final class Simulation {
     static final long HEALING_TIMEOUT_MS = 30_000;
+    private static final long ARCHIVE_REPORT_INTERVAL_MS = 200;
 
     final Environment environment;
     final Workload workload;
@@ -117,6 +118,9 @@ public final class Simulation {
             simulation.startCluster(simulation.activeCluster);
             simulation.workload.setUpExchange();
             script.accept(simulation);
+            if (simulation.activeCluster.listReports().anyMatch(Simulation::isArchiveAwaited)) {
+                simulation.runArchive();
+            }
             simulation.waitUntilHealthy();
             long epoch = simulation
                     .activeCluster
@@ -140,6 +144,16 @@ public final class Simulation {
             simulation.clusters.forEach(cluster -> cluster.getOperators().forEach(OperatorServer::kill));
             simulation.environment.registry().close();
         }
+    }
+
+    private static boolean isArchiveAwaited(OperatorReport report) {
+        return report.archives() != null && report.archives().watermark().awaitsArchive();
+    }
+
+    /** Ends an outage of the archive for the rest of the run, so that checkpoints are registered. */
+    void runArchive() {
+        liveClusters.forEach(cluster -> cluster.getOperators().forEach(OperatorServer::reportArchivedLog));
+        scheduler.scheduleAfterMs(ARCHIVE_REPORT_INTERVAL_MS, this::runArchive);
     }
 
     private void traceReports() {

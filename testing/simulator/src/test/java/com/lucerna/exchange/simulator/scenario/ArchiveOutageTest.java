@@ -152,8 +152,9 @@ class ArchiveOutageTest {
     void recoveringOperatorRaisesNoArchiveAlarm() {
         assertPasses(3, 500, simulation -> {
             simulation.waitUntilHealthy();
-            simulation.runForMs(1_500);
             List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            operators.forEach(OperatorServer::expectArchive);
+            simulation.runForMs(1_500);
             List<Runnable> restarts =
                     operators.stream().map(OperatorServer::kill).toList();
             OperatorServer lone = operators.getFirst();
@@ -182,7 +183,7 @@ class ArchiveOutageTest {
                     "a checkpoint",
                     () -> simulation
                             .getActiveCluster()
-                            .matchesAllReports(report -> report.snapshots().registeredEpoch() > 0));
+                            .matchesAllReports(report -> report.snapshots().certifiedEpoch() > 0));
             Scripts.injectOnAll(simulation, OperatorServer::kill).run();
             simulation.waitUntil("the start", () -> {
                 operators.forEach(OperatorServer::expectArchive);
@@ -196,6 +197,30 @@ class ArchiveOutageTest {
 
             assertThat(readBaseIndex(simulation)).isGreaterThan(baseIndex);
             repair.run();
+        });
+    }
+
+    @ParameterizedTest(name = "isDeclaredLost={0}")
+    @ValueSource(booleans = {false, true})
+    void checkpointIsRegisteredOnlyOnceAnArchiveHasItsEntries(boolean isDeclaredLost) {
+        assertPasses(3, 500, simulation -> {
+            simulation.waitUntilHealthy();
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            operators.forEach(OperatorServer::expectArchive);
+            OperatorServer leader = Scripts.getLeader(simulation);
+            simulation.runForMs(1_000);
+            long archivedEpoch = leader.createReport().epoch() - 1;
+            leader.reportArchivedLog();
+
+            simulation.runForMs(3_000);
+
+            long certifiedEpoch = leader.createReport().snapshots().certifiedEpoch();
+            assertThat(certifiedEpoch).isGreaterThan(archivedEpoch + 2);
+            assertThat(leader.createReport().snapshots().registeredEpoch()).isBetween(1L, archivedEpoch);
+
+            operators.forEach(isDeclaredLost ? OperatorServer::declareArchivesLost : OperatorServer::reportArchivedLog);
+            simulation.waitUntil(
+                    "the registration", () -> leader.createReport().snapshots().registeredEpoch() >= certifiedEpoch);
         });
     }
 

@@ -5,6 +5,7 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
@@ -56,8 +57,8 @@ class ArchiveReportTest {
             var upgrade = new Upgrade(simulation, 3);
             upgrade.startGreen();
             upgrade.announce();
-            assertThat(upgrade.waitForOutcome()).isTrue();
             OperatorServer retired = upgrade.blue.getOperators().getFirst();
+            simulation.waitUntil("the handoff", () -> upgrade.green.matchesAllReports(OperatorReport::isActiveCluster));
             assertThat(retired.createReport().handoff().hasUnarchivedEntries()).isTrue();
 
             assertOnlyEarlierArchiveCounts(
@@ -65,6 +66,8 @@ class ArchiveReportTest {
 
             retired.reportArchivedLog(2);
             assertThat(retired.createReport().handoff().hasUnarchivedEntries()).isFalse();
+            simulation.runArchive();
+            assertThat(upgrade.waitForOutcome()).isTrue();
             upgrade.finish(true);
         });
     }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.history.HistoryClient;
 import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
@@ -49,6 +50,10 @@ final class ArchiveHoleTest extends RunbookFixture {
                 status -> status.path("indexedPosition").asLong() > 0
                         && status.path("archivedPosition").asLong() > 0);
         cluster.killNode(RETURNING_ARCHIVE);
+        // The operators then prune without it, as they do when their log is short of space.
+        DeploymentManifest.Archive returning =
+                exchange.getDeployment().loadManifest().archives().getLast();
+        exchange.getDeployment().updateManifest(draft -> draft.archives.remove(returning));
         int accountId;
         try (ExchangeClient trader = exchange.connectNewTrader()) {
             trader.placeOrder(createOrder(Side.BUY).setClientOrderId("in-hole"));
@@ -75,6 +80,7 @@ final class ArchiveHoleTest extends RunbookFixture {
         Checkpoint previous = registry.getCheckpoints(0, 1000).reversed().get(1).checkpoint();
 
         cluster.killNode(COMPLETE_ARCHIVE);
+        exchange.getDeployment().updateManifest(draft -> draft.archives.add(returning));
         cluster.startNode(RETURNING_ARCHIVE);
 
         JsonNode archiveStatus = waitForStatus(
@@ -115,7 +121,6 @@ final class ArchiveHoleTest extends RunbookFixture {
         exchange.start();
         waitUntilLogIsPruned();
         DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
-        DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
         cluster.startNode(COMPLETE_ARCHIVE);
         waitForStatus(COMPLETE_ARCHIVE, status -> status.path("indexedPosition").asLong() > 0);
         int accountId;
@@ -124,6 +129,7 @@ final class ArchiveHoleTest extends RunbookFixture {
             accountId = trader.getAccount().accountId();
         }
         waitUntilLogIsPruned();
+        DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
         if (isFirstArchiveDown) {
             cluster.killNode(COMPLETE_ARCHIVE);
             cluster.startNode(RETURNING_ARCHIVE);

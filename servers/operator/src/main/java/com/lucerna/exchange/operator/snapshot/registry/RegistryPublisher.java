@@ -48,6 +48,7 @@ public final class RegistryPublisher {
     private @Nullable BalanceUpload newBalances;
 
     private List<AbortCertificate> aborts = List.of();
+    private volatile long registrablePosition;
     private long attemptedEpoch;
     private long nextRoundNs;
     private long nextAbortRepostNs;
@@ -75,6 +76,11 @@ public final class RegistryPublisher {
 
     public boolean isLatestRegistered(Checkpoint checkpoint) {
         return checkpoint.equals(latestRegistered);
+    }
+
+    /** Any thread may call it. */
+    public void setRegistrablePosition(long position) {
+        registrablePosition = position;
     }
 
     /** Keeps the balances of a saved snapshot until the registry has them, or until those of the next arrive. */
@@ -127,7 +133,11 @@ public final class RegistryPublisher {
 
     /** An operator that missed a restore holds certificates of the lost history, and connects to no majority. */
     private List<CheckpointCertificate> listPostableCertificates() {
-        return certifier.isMajorityConnected() ? store.getQueuedCertificates() : List.of();
+        return certifier.isMajorityConnected()
+                ? store.getQueuedCertificates().stream()
+                        .filter(certificate -> certificate.checkpoint().inputPosition() <= registrablePosition)
+                        .toList()
+                : List.of();
     }
 
     private CompletableFuture<RegistryRound> startRound() {
