@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Runs the servers of a deployment as processes on this machine. It also controls those that an earlier command
@@ -204,10 +205,14 @@ public final class LocalCluster implements AutoCloseable {
 
     public List<Node> listReadyNodes(List<Node> nodes, Duration timeout) {
         return statusClient.readStatuses(nodes, timeout).entrySet().stream()
-                .filter(entry -> entry.getValue().path("ready").asBoolean(true)
-                        && !entry.getValue().path("role").asString("").equals("RECOVERING"))
+                .filter(entry -> isReady(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    public static boolean isReady(JsonNode status) {
+        return status.path("ready").asBoolean(true)
+                && !status.path("role").asString("").equals("RECOVERING");
     }
 
     /** Waits until the registry answers, operators have recovered and gateways accept logins. Fails if one exits. */

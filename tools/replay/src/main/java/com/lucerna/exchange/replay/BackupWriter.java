@@ -44,13 +44,10 @@ final class BackupWriter {
             if (history.findDamage().isPresent() && files.hasPrunedFile()) {
                 throw new IllegalStateException(history.findDamage().orElseThrow());
             }
+            DataLocation backup = DataLocation.locateBackup(directory, source.generation());
             HistoryCopier.copyHistory(
-                    history,
-                    DataLocation.locateBackup(directory, source.generation()),
-                    "backup",
-                    OfflineCommand.loadLogSettings(deployment),
-                    Long.MAX_VALUE,
-                    null);
+                    history, backup, "backup", OfflineCommand.loadLogSettings(deployment), Long.MAX_VALUE, null);
+            source.findHistoryId().ifPresent(backup::saveHistoryId);
             DataLocation.markBackupComplete(directory, history.getExchangeId(), source.generation());
             OfflineCommand.reportDamage(history, out);
             return "snapshot_epoch="

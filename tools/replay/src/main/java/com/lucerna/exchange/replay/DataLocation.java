@@ -23,11 +23,17 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
     static final String DESCRIPTION = "An operator's name, such as operator-1-0, or a backup directory.";
 
     private static final String BACKUP_FILE_NAME = "backup.toml";
+
+    /** In a backup's log directory. Earlier releases would refuse a further key in {@code backup.toml}. */
+    private static final String HISTORY_FILE_NAME = "backup-history.toml";
+
     private static final int BACKUP_FORMAT_VERSION = 1;
     private static final Pattern OPERATOR_NAME = Pattern.compile("operator-([0-9]{1,9})-([0-9])");
 
     /** The contents of {@code backup.toml}, which is written last and so marks a complete backup. */
     record BackupInfo(int formatVersion, String exchangeId, int generation) {}
+
+    record BackupHistory(long historyId) {}
 
     static DataLocation resolveSource(Deployment deployment, String source) {
         PendingRestore.checkAbsent(deployment);
@@ -70,6 +76,18 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
     static DataLocation locateBackup(Path directory, int generation) {
         return new DataLocation(
                 directory.toString(), generation, directory.resolve("log"), directory.resolve("snapshots"));
+    }
+
+    /** Returns nothing for the files of an earlier release that recorded no id. */
+    Optional<Long> findHistoryId() {
+        Path file = logDirectory.resolve(HISTORY_FILE_NAME);
+        return Files.exists(file)
+                ? Optional.of(TomlFiles.read(file, BackupHistory.class).historyId())
+                : DirectoryOwner.findOwner(logDirectory).map(DirectoryOwner::historyId);
+    }
+
+    void saveHistoryId(long historyId) {
+        TomlFiles.write(logDirectory.resolve(HISTORY_FILE_NAME), new BackupHistory(historyId));
     }
 
     static void markBackupComplete(Path directory, String exchangeId, int generation) {

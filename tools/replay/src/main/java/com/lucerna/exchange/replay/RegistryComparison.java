@@ -1,7 +1,6 @@
 package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a restore from trusting an old registry, which would reuse deposit numbers and know too early a last checkpoint. */
 final class RegistryComparison {
@@ -61,21 +61,35 @@ final class RegistryComparison {
     }
 
     /**
-     * Throws if the source starts after the checkpoint of {@code latestEpoch}, and may be of a history that the last restore
-     * abandoned. It would then hold balances that the vault has paid against a checkpoint of the other history.
+     * Throws if the source may be of a history that the last restore abandoned, unless {@code requestedId} chooses it. The present
+     * id repeats that restore. A later id starts another history, which needs the checkpoint of {@code latestEpoch}: the source
+     * could otherwise hold balances that the vault has paid against it.
      */
-    static void checkLineage(DataLocation location, Replayer.Report source, long latestEpoch, ExchangeHistory current) {
-        boolean isOfCurrentHistory = source.state().getTimeMs() >= current.restoredAtMs()
-                || DirectoryOwner.findOwner(location.logDirectory())
-                        .filter(owner -> owner.historyId() == current.historyId())
-                        .isPresent();
-        if (source.verifiedEpoch() < latestEpoch && !isOfCurrentHistory) {
-            throw new UserInputException(location.name()
-                    + " is from before the last restore, and starts after the registered checkpoint of epoch="
-                    + latestEpoch
-                    + ", so it may not contain the withdrawals that were paid against it; use a later source."
-                    + " To repeat that restore with its own source, pass --history-id " + current.historyId());
+    static void checkLineage(
+            DataLocation location,
+            Replayer.Report source,
+            long latestEpoch,
+            ExchangeHistory current,
+            @Nullable Long requestedId) {
+        if (requestedId != null && requestedId < current.historyId()) {
+            throw new UserInputException(
+                    "--history-id " + requestedId + " is below the present history_id=" + current.historyId());
         }
+        boolean isOfCurrentHistory = location.findHistoryId()
+                .map(id -> id >= current.historyId())
+                .orElse(source.state().getTimeMs() >= current.restoredAtMs());
+        boolean hasCheckpoint = source.verifiedEpoch() >= latestEpoch;
+        if (isOfCurrentHistory || (requestedId != null && (hasCheckpoint || requestedId == current.historyId()))) {
+            return;
+        }
+        throw new UserInputException(location.name() + " is from before the last restore"
+                + (hasCheckpoint
+                        ? ", so it lacks all that was acknowledged since, and may hold orders that the restore abandoned."
+                                + " Use a later source; only if there is none, pass --history-id "
+                                + (current.historyId() + 1)
+                        : ", and starts after the registered checkpoint of epoch=" + latestEpoch
+                                + ", so it may not contain the withdrawals that were paid against it; use a later source")
+                + ". To repeat that restore with its own source, pass --history-id " + current.historyId());
     }
 
     /** Throws if the registry would refuse every checkpoint of the cluster that is active in {@code lastState}. */

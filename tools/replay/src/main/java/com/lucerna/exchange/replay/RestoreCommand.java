@@ -5,6 +5,7 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
+import com.lucerna.exchange.config.PortProbe;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.protocol.Limits;
@@ -13,10 +14,7 @@ import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RegistryStatus;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -38,8 +36,6 @@ import picocli.CommandLine.Parameters;
         description =
                 "After the loss of a majority of disks, gives the stopped operators one surviving history. Without --accept-loss it only reports what may be lost.")
 public final class RestoreCommand extends OfflineCommand {
-    private static final int PROBE_TIMEOUT_MS = 1000;
-
     /** More than the command line can issue between two checkpoints. */
     private static final int SKIPPED_ID_COUNT = 10_000;
 
@@ -60,10 +56,18 @@ public final class RestoreCommand extends OfflineCommand {
     private boolean isLossAccepted;
 
     @Option(
+            names = StoppedServerCheck.OPTION_NAME,
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "The operators and gateways whose hosts do not answer, and which you know to be stopped or destroyed.")
+    private List<String> assumedStoppedNames = new ArrayList<>();
+
+    @Option(
             names = "--history-id",
             paramLabel = "ID",
             description =
-                    "The id of the new history, to repeat a completed restore on one host. Default: derived from SOURCE.")
+                    "The id of the new history, to repeat a completed restore on one host, or to choose a SOURCE from before the last restore. Default: derived from SOURCE.")
     private @Nullable Long historyId;
 
     @Override
@@ -153,11 +157,7 @@ public final class RestoreCommand extends OfflineCommand {
                     "Nothing was changed. Compare every surviving source, and repeat the command for the latest with --accept-loss.");
             return;
         }
-        deployment.listGenerations().stream()
-                .filter(generation -> generation >= cluster.generation())
-                .flatMap(generation -> deployment.loadCluster(generation).operators().stream())
-                .forEach(operator -> checkStopped(operator.host(), operator.statusPort()));
-        deployment.exchange().gateways().forEach(gateway -> checkStopped(gateway.host(), gateway.statusPort()));
+        StoppedServerCheck.checkStopped(deployment, cluster.generation(), assumedStoppedNames, PortProbe.TIMEOUT);
         // Hosts that restore the same source derive the same id.
         ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
         long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
@@ -245,10 +245,8 @@ public final class RestoreCommand extends OfflineCommand {
             if (report.state().getEpoch() <= latestEpoch) {
                 throw createOutdatedSourceError(location.name(), report.state(), latestEpoch);
             }
-            ExchangeHistory current = ExchangeHistory.loadHistory(deployment);
-            if (!Objects.equals(historyId, current.historyId())) {
-                RegistryComparison.checkLineage(location, report, latestEpoch, current);
-            }
+            RegistryComparison.checkLineage(
+                    location, report, latestEpoch, ExchangeHistory.loadHistory(deployment), historyId);
             RegistryComparison.checkGeneration(location.name(), report.state(), registry.getClusters());
             return report;
         }
@@ -259,15 +257,5 @@ public final class RestoreCommand extends OfflineCommand {
                 + ", before the registered checkpoint of epoch=" + latestEpoch
                 + "; withdrawals may have been paid against that checkpoint, so a later source is needed,"
                 + " or an archive's later log with --archive");
-    }
-
-    private static void checkStopped(String host, int statusPort) {
-        try (var socket = new Socket()) {
-            socket.connect(new InetSocketAddress(host, statusPort), PROBE_TIMEOUT_MS);
-        } catch (IOException _) {
-            return;
-        }
-        throw new UserInputException("a server is running at " + host + ":" + statusPort
-                + "; stop every operator, those of a standby cluster too, and every gateway first");
     }
 }

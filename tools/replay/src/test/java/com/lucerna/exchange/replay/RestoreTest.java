@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -189,15 +190,51 @@ class RestoreTest {
     }
 
     /** The source starts with the snapshot of epoch 3, ends at 5 s, and is of history 0. */
-    @ParameterizedTest(name = "registeredEpoch={0} historyId={1} restoredAtMs={2}")
-    @CsvSource({"2, 7, 6000, true", "3, 7, 6000, false", "-1, 7, 6000, false", "2, 7, 4000, false", "2, 0, 6000, false"
+    @ParameterizedTest(name = "registeredEpoch={0} historyId={1} restoredAtMs={2} requestedId={3}")
+    @CsvSource({
+        "2, 7, 6000, , true",
+        "3, 7, 6000, , true",
+        "-1, 7, 6000, , true",
+        "2, 7, 4000, , true",
+        "2, 0, 6000, , false",
+        "2, 7, 6000, 7, false",
+        "2, 7, 6000, 8, true",
+        "3, 7, 6000, 8, false",
+        "3, 7, 6000, 6, true"
     })
-    void refusesAnAbandonedHistoryThatStartsAfterTheRegisteredCheckpoint(
-            long registeredEpoch, long historyId, long restoredAtMs, boolean isRefused) {
+    void refusesAnAbandonedHistory(
+            long registeredEpoch, long historyId, long restoredAtMs, @Nullable Long requestedId, boolean isRefused) {
         Replayer.Report report = replayHistory(source, registeredEpoch);
 
         Throwable refusal = catchThrowable(() -> RegistryComparison.checkLineage(
-                source, report, registeredEpoch, new ExchangeHistory(1, historyId, restoredAtMs, 0, 0)));
+                source, report, registeredEpoch, new ExchangeHistory(1, historyId, restoredAtMs, 0, 0), requestedId));
+
+        assertThat(refusal != null).isEqualTo(isRefused);
+    }
+
+    /** A backup of an earlier release has no history id, so its time decides. */
+    @ParameterizedTest(name = "isRestored={0} hasId={1} restoredAtMs={2}")
+    @CsvSource({
+        "false, true, 4000, true",
+        "true, true, 6000, false",
+        "false, false, 6000, true",
+        "true, false, 4000, false"
+    })
+    void refusesABackupOfAnAbandonedHistory(boolean isRestored, boolean hasId, long restoredAtMs, boolean isRefused)
+            throws IOException {
+        if (isRestored) {
+            restoreOperators(exchange.deployment);
+        }
+        Path target = directory.resolve("backup");
+        new BackupWriter(exchange.deployment, source, null, new PrintWriter(Writer.nullWriter())).writeBackup(target);
+        DataLocation backup = DataLocation.resolveSource(exchange.deployment, target.toString());
+        if (!hasId) {
+            Files.delete(backup.logDirectory().resolve("backup-history.toml"));
+        }
+        Replayer.Report report = replayHistory(backup, 3);
+
+        Throwable refusal = catchThrowable(() -> RegistryComparison.checkLineage(
+                backup, report, 3, new ExchangeHistory(1, HISTORY.historyId(), restoredAtMs, 0, 0), null));
 
         assertThat(refusal != null).isEqualTo(isRefused);
     }

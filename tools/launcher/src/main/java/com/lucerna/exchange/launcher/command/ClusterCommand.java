@@ -10,11 +10,12 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
-import com.lucerna.exchange.launcher.provision.ServerHosts;
 import com.lucerna.exchange.launcher.status.ClusterReport;
 import com.lucerna.exchange.launcher.status.ExchangeStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -149,11 +150,7 @@ public final class ClusterCommand implements Subcommand {
         public void run() {
             Deployment deployment = deploymentOption.loadDeployment();
             SiteLayout layout = sites.assignHosts(deployment.loadManifest().getSiteLayout());
-            var cluster = new LocalCluster(deployment, true);
-            ServerHosts.selectHosts(
-                            ServerHosts.mapHosts(cluster),
-                            cluster.listGenerations().getLast())
-                    .checkSiteLoss(layout);
+            new LayoutCheck(new LocalCluster(deployment, true)).checkSiteLoss(layout, Map.of(), List.of());
             deployment.updateManifest(sites::updateDraft);
             layout.hosts().forEach(entry -> System.out.println(entry.site() + " " + entry.host()));
         }

@@ -8,12 +8,15 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.Bundle;
+import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.NodeFiles;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -21,53 +24,78 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "remove-archive",
         description =
-                "Stop an archive on this machine, revoke its certificate, and take it out of the manifest. Its files stay.")
+                "Stop archives on this machine, revoke their certificates, and take them out of the manifest. Their files stay.")
 final class RemoveArchiveCommand implements Runnable {
     private static final long MAX_EXTRA_LAG_MS = 1_000;
+
+    /** The lag from which an archive raises an alarm. */
+    private static final long MAX_LAG_MS = 15_000;
 
     @Mixin
     private final DeploymentOption deploymentOption = new DeploymentOption();
 
-    @Parameters(paramLabel = "NAME", description = "Such as archive-1.")
-    private String name = "";
+    @Parameters(paramLabel = "NAME", arity = "1..*", description = "Such as archive-1.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(names = "--accept-loss", description = "Gives up the history that the remaining archives may lack.")
+    private boolean isLossAccepted;
 
     @Override
     public void run() {
         Deployment deployment = deploymentOption.loadDeployment();
-        Node archive = Node.parseName(name);
+        List<Node> removedArchives =
+                names.stream().distinct().map(Node::parseName).toList();
         List<Node> archives = Node.listArchives(deployment);
-        if (!archives.contains(archive)) {
-            throw new UserInputException("the deployment has no archive with name=" + name);
-        }
+        removedArchives.stream()
+                .filter(archive -> !archives.contains(archive))
+                .findFirst()
+                .ifPresent(archive -> {
+                    throw new UserInputException("the deployment has no archive with name=" + archive.getName());
+                });
         var cluster = new LocalCluster(deployment, true);
-        if (archives.size() > 1) {
+        new LayoutCheck(cluster).checkSiteLoss(deployment.loadManifest().getSiteLayout(), Map.of(), removedArchives);
+        boolean hasRemainingArchive = archives.size() > removedArchives.size();
+        if (hasRemainingArchive && !isLossAccepted) {
             checkHistoryIsCopied(
-                    archive, cluster.getStatusClient().readStatuses(archives, StatusClient.COMMAND_TIMEOUT));
+                    removedArchives, cluster.getStatusClient().readStatuses(archives, StatusClient.COMMAND_TIMEOUT));
         }
-        cluster.stopNodes(List.of(archive));
-        NodeFiles.revokeCertificate(deployment, name);
-        deployment.updateManifest(draft -> draft.archives.removeIf(entry -> entry.id() == archive.id()));
+        cluster.stopNodes(removedArchives);
+        removedArchives.forEach(archive -> NodeFiles.revokeCertificate(deployment, archive.getName()));
+        deployment.updateManifest(
+                draft -> draft.archives.removeIf(entry -> removedArchives.contains(Node.ofArchive(entry.id()))));
         ScrapeTargets.writeFile(deployment);
+        String nameList = String.join(", ", names);
         System.out.println(
-                "Removed " + name + "."
-                        + (archives.size() > 1
+                "Removed " + nameList + "."
+                        + (hasRemainingArchive
                                 ? ""
-                                : " Operators keep their log for it until you run 'lucerna declare-lost archives --accept-loss'."));
+                                : " Operators keep their log, and withdrawals wait, until you run 'lucerna declare-lost archives --accept-loss'."));
         if (Files.isDirectory(Bundle.getDirectory(deployment))) {
-            System.out.println("Stop " + name + " on its host, and give each other server its new bundle from "
-                    + Bundle.writeBundles(deployment));
+            System.out.println(
+                    "Stop " + nameList + " on each one's host, and give each other server its new bundle from "
+                            + Bundle.writeBundles(deployment));
         }
     }
 
-    /** An archive that does not answer counts as lost. */
-    static void checkHistoryIsCopied(Node archive, Map<Node, JsonNode> statuses) {
-        JsonNode own = statuses.get(archive);
-        if (own != null
-                && statuses.entrySet().stream()
-                        .noneMatch(other -> !other.getKey().equals(archive) && coversHistory(other.getValue(), own))) {
-            throw new UserInputException("no other running archive has all that " + archive.getName()
-                    + " has; wait until one has copied it, or stop " + archive.getName() + " first to give that up");
+    /** An archive that does not answer may hold the whole history. */
+    static void checkHistoryIsCopied(List<Node> removedArchives, Map<Node, JsonNode> statuses) {
+        for (Node archive : removedArchives) {
+            JsonNode own = statuses.get(archive);
+            if (statuses.entrySet().stream()
+                    .filter(other -> !removedArchives.contains(other.getKey()))
+                    .map(Map.Entry::getValue)
+                    .noneMatch(other -> own == null ? hasWholeHistory(other) : coversHistory(other, own))) {
+                throw new UserInputException("no other running archive has all that " + archive.getName()
+                        + (own == null ? ", which does not answer, may have" : " has")
+                        + "; wait until one has copied it, or repeat with --accept-loss to give that up");
+            }
         }
+    }
+
+    private static boolean hasWholeHistory(JsonNode status) {
+        return status.path("firstPosition").asLong(0) == 1
+                && status.path("holes").isEmpty()
+                && status.path("lagMs").asLong(0) < MAX_LAG_MS;
     }
 
     private static boolean coversHistory(JsonNode other, JsonNode own) {

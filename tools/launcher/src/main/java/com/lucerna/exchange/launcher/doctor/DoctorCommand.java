@@ -34,7 +34,7 @@ public final class DoctorCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--before-restart",
             paramLabel = "NAME",
-            description = "Check only that the other operators keep a majority while this server restarts.")
+            description = "Check only that trading and settlement go on while this server restarts.")
     private @Nullable String restartedName;
 
     @Spec

@@ -1,27 +1,27 @@
 package com.lucerna.exchange.launcher.doctor;
 
-import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.PortProbe;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
+import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.operator.OperatorReport;
-import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
-/** Checks that a cluster keeps a majority while one of its operators restarts. It asks only that operator. */
+/** Checks that trading and settlement go on while one server restarts. An operator reports on its peers itself. */
 record RestartCheck(Deployment deployment) {
     String checkMajorityRemains(Node node) {
-        if (!new LocalCluster(deployment, /* isDetached= */ true).listNodes().contains(node)) {
+        var cluster = new LocalCluster(deployment, /* isDetached= */ true);
+        if (!cluster.listNodes().contains(node)) {
             throw new UserInputException("the deployment has no node=" + node.getName());
         }
         if (node.kind() != Node.Kind.OPERATOR) {
-            return "it is no operator";
+            return checkOtherServer(cluster, node);
         }
         JsonNode status = new StatusClient(deployment)
                 .readStatuses(List.of(node), StatusClient.COMMAND_TIMEOUT)
@@ -44,6 +44,42 @@ record RestartCheck(Deployment deployment) {
                             + " log, store no entries or have no link to each other; after a change of keys, install the bundles on all hosts");
         }
         return "a majority remains";
+    }
+
+    private String checkOtherServer(LocalCluster cluster, Node node) {
+        if (node.kind() == Node.Kind.REGISTRY
+                && Node.listRegistryServers(deployment).size() == 1) {
+            return "it is the only replica";
+        }
+        JsonNode status = cluster.getStatusClient()
+                .readStatuses(List.of(node), StatusClient.COMMAND_TIMEOUT)
+                .get(node);
+        if (status == null ? isStopped(node) : !LocalCluster.isReady(status)) {
+            return "it serves nobody now";
+        }
+        new LayoutCheck(cluster, nodes -> listServingNodes(cluster, nodes)).checkStop(List.of(node));
+        return "enough other servers remain";
+    }
+
+    /** A firewall may hide the status ports of other hosts. A server behind one counts if it accepts its clients' connections. */
+    private List<Node> listServingNodes(LocalCluster cluster, List<Node> nodes) {
+        Map<Node, JsonNode> statuses = cluster.getStatusClient().readStatuses(nodes, StatusClient.COMMAND_TIMEOUT);
+        return nodes.stream()
+                .filter(node -> statuses.containsKey(node)
+                        ? LocalCluster.isReady(statuses.get(node))
+                        : probePort(node, getClientPort(node)) == PortProbe.State.RUNNING
+                                && probePort(
+                                                node,
+                                                node.getStatusAddress(deployment)
+                                                        .getPort())
+                                        != PortProbe.State.RUNNING)
+                .toList();
+    }
+
+    private int getClientPort(Node node) {
+        return node.kind() == Node.Kind.GATEWAY
+                ? deployment.exchange().getGateway(node.id()).port()
+                : RegistryReplicas.listReplicas(deployment).get(node.id()).port();
     }
 
     /** An operator that does not answer may still vote, unless its host refuses the connection. */
@@ -71,15 +107,11 @@ record RestartCheck(Deployment deployment) {
     }
 
     private boolean isStopped(Node node) {
-        ClusterConfig.OperatorConfig operator =
-                deployment.loadCluster(node.generation()).getOperator(node.id());
-        try (var socket = new Socket()) {
-            socket.connect(
-                    new InetSocketAddress(operator.host(), operator.statusPort()),
-                    Math.toIntExact(StatusClient.COMMAND_TIMEOUT.toMillis()));
-            return false;
-        } catch (IOException e) {
-            return e instanceof ConnectException;
-        }
+        return probePort(node, node.getStatusAddress(deployment).getPort()) == PortProbe.State.STOPPED;
+    }
+
+    private PortProbe.State probePort(Node node, int port) {
+        return PortProbe.probeServer(node.getStatusAddress(deployment).getHostString(), PortProbe.TIMEOUT, port)
+                .join();
     }
 }

@@ -8,11 +8,9 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
-import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.replication.state.ClusterState;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +22,12 @@ import java.util.stream.Collectors;
  * server. Once the {@link Confirmations} are complete, a second one ends that. A repeated call continues an interrupted one.
  */
 public final class ServerChanges {
-    private static final int MIN_REMAINING_GATEWAY_COUNT = 2;
-
     private final LocalCluster cluster;
     private final Deployment deployment;
     private final Consumer<ManifestDraft> siteChange;
     private final Consumer<String> progress;
     private final Confirmations confirmations;
+    private final LayoutCheck layoutCheck;
 
     /**
      * Changes nothing yet.
@@ -45,6 +42,7 @@ public final class ServerChanges {
         this.progress = progress;
         deployment = cluster.getDeployment();
         confirmations = new Confirmations(cluster, timeout, progress);
+        layoutCheck = new LayoutCheck(cluster);
     }
 
     /** Adds a gateway on each of {@code hosts}, starts those whose keys are in this directory, and returns them all. */
@@ -62,7 +60,7 @@ public final class ServerChanges {
                 Map<Node, String> hostsByNode = new LinkedHashMap<>();
                 hosts.forEach(host ->
                         hostsByNode.put(Node.ofGateway(manifest.gateways().size() + hostsByNode.size()), host));
-                checkSiteLoss(hostsByNode, List.of());
+                checkSiteLoss(hostsByNode);
                 confirmations.checkRunning(confirmations.listConfirmers(hostsByNode.keySet()));
                 deployment.updateManifest(siteChange);
                 gateways = DeploymentBuilder.addGateways(deployment, hosts, shardCount, provisioner);
@@ -97,20 +95,14 @@ public final class ServerChanges {
     }
 
     private void checkRemovable(List<Node> gateways) {
-        List<Node> allGateways = Node.listGateways(deployment);
-        checkListed(gateways, allGateways, "gateway");
-        int minCount = Math.max(MIN_REMAINING_GATEWAY_COUNT, allGateways.size() / 2 + 1);
-        if (allGateways.size() - gateways.size() < minCount) {
-            throw new UserInputException("at least " + minCount + " of " + allGateways.size()
-                    + " gateways must remain, to take over as witnesses");
-        }
+        checkListed(gateways, Node.listGateways(deployment), "gateway");
         int rulesVersion =
                 deployment.loadCluster(cluster.listGenerations().getFirst()).rulesVersion();
         if (!ClusterState.logsWitnessSet(rulesVersion)) {
             throw new UserInputException("a cluster with rules_version=" + rulesVersion
                     + " cannot remove a gateway; upgrade and retire it first");
         }
-        checkSiteLoss(Map.of(), gateways);
+        layoutCheck.checkGatewayRemoval(gateways);
     }
 
     /** Gives each server its host and a new TLS key. It stops and starts those whose keys are in this directory. */
@@ -120,13 +112,9 @@ public final class ServerChanges {
             checkListed(nodes, cluster.listNodes(), "server");
             var moves = new NodeMoves(cluster, hostsByNode, provisioner);
             moves.checkMoves();
-            checkSiteLoss(hostsByNode, List.of());
-            List<Node> confirmers = confirmations.listConfirmers(nodes);
-            confirmations.checkRunning(confirmers);
-            checkMajorityStays(Node.listRegistryServers(deployment), nodes, confirmers);
-            cluster.listGenerations()
-                    .forEach(generation ->
-                            checkMajorityStays(Node.listOperators(deployment, generation), nodes, confirmers));
+            checkSiteLoss(hostsByNode);
+            confirmations.checkRunning(confirmations.listConfirmers(nodes));
+            layoutCheck.checkStop(nodes);
             cluster.stopNodes(nodes);
             moves.recordMoves(siteChange);
             publishAndWait(nodes);
@@ -135,33 +123,16 @@ public final class ServerChanges {
         });
     }
 
-    private void checkMajorityStays(List<Node> group, List<Node> movedNodes, List<Node> confirmers) {
-        if (Collections.disjoint(group, movedNodes)) {
-            return;
-        }
-        List<Node> stayingNodes = cluster.listReadyNodes(
-                group.stream().filter(confirmers::contains).toList(), StatusClient.COMMAND_TIMEOUT);
-        if (2 * stayingNodes.size() <= group.size()) {
-            throw new UserInputException(
-                    "a majority of " + group.stream().map(Node::getName).toList() + " must stay and be ready, but only "
-                            + stayingNodes.stream().map(Node::getName).toList() + " would; move fewer at a time");
-        }
-    }
-
     private static void checkListed(List<Node> nodes, List<Node> knownNodes, String role) {
         nodes.stream().filter(node -> !knownNodes.contains(node)).findFirst().ifPresent(node -> {
             throw new UserInputException("the deployment has no " + role + " with name=" + node.getName());
         });
     }
 
-    private void checkSiteLoss(Map<Node, String> newHostsByNode, List<Node> removedNodes) {
+    private void checkSiteLoss(Map<Node, String> newHostsByNode) {
         var draft = new ManifestDraft(deployment.loadManifest());
         siteChange.accept(draft);
-        Map<Node, String> hostsByNode = ServerHosts.mapHosts(cluster);
-        hostsByNode.putAll(newHostsByNode);
-        removedNodes.forEach(hostsByNode::remove);
-        ServerHosts.selectHosts(hostsByNode, cluster.listGenerations().getLast())
-                .checkSiteLoss(draft.sites);
+        layoutCheck.checkSiteLoss(draft.sites, newHostsByNode, List.of());
     }
 
     private void publishAndWait(List<Node> changedNodes) {

@@ -1,25 +1,14 @@
 package com.lucerna.exchange.launcher.provision;
 
 import com.lucerna.exchange.config.SiteLayout;
-import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** The host of each server that one cluster needs. */
 public record ServerHosts(
         List<String> operators, List<String> gateways, List<String> registries, List<String> archives) {
-    /** Returns a changeable map with the host of each server. */
-    public static Map<Node, String> mapHosts(LocalCluster cluster) {
-        Map<Node, String> hostsByNode = new LinkedHashMap<>();
-        cluster.listNodes()
-                .forEach(node -> hostsByNode.put(
-                        node, node.getStatusAddress(cluster.getDeployment()).getHostString()));
-        return hostsByNode;
-    }
-
-    public static ServerHosts selectHosts(Map<Node, String> hostsByNode, int generation) {
+    static ServerHosts selectHosts(Map<Node, String> hostsByNode, int generation) {
         return new ServerHosts(
                 listHosts(hostsByNode, Node.Kind.OPERATOR, generation),
                 listHosts(hostsByNode, Node.Kind.GATEWAY, 0),

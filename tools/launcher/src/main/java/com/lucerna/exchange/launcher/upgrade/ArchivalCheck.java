@@ -9,17 +9,20 @@ import java.util.Collection;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** Decides whether the history still needs an old cluster's log. Only an answer is evidence that it does not. */
+/**
+ * Decides whether the history still needs an old cluster's log. Only an answer is evidence that it does not. An exchange with
+ * several archives needs it until two have its entries.
+ */
 final class ArchivalCheck {
     private final int generation;
-    private final boolean hasArchives;
+    private final List<Integer> archiveIds;
 
     /** A position that a later cluster has verified while active, and which therefore follows all of the old one's. */
     private long successorPosition = Long.MAX_VALUE;
 
-    ArchivalCheck(int generation, boolean hasArchives) {
+    ArchivalCheck(int generation, List<Integer> archiveIds) {
         this.generation = generation;
-        this.hasArchives = hasArchives;
+        this.archiveIds = archiveIds;
     }
 
     /** Takes the latest answers of all clusters' operators and of the archives. */
@@ -29,7 +32,8 @@ final class ArchivalCheck {
             if (report.generation() > generation && report.isActiveCluster() && archives != null) {
                 successorPosition = Math.min(successorPosition, report.verifiedPosition());
                 if (archives.watermark().mode() != ArchiveMode.NONE
-                        && archives.watermark().position() >= successorPosition) {
+                        && archives.watermark().position() >= successorPosition
+                        && hasSecondCopy(archives)) {
                     return true;
                 }
             }
@@ -39,8 +43,18 @@ final class ArchivalCheck {
                         report.generation() == generation && report.handoff().canShutDown())
                 .toList();
         return oldReports.stream().noneMatch(ArchivalCheck::isAwaitingArchive)
-                && (!hasArchives
+                && (archiveIds.isEmpty()
                         || oldReports.stream().anyMatch(report -> isLastEntryArchived(report, archiveStatuses)));
+    }
+
+    private boolean hasSecondCopy(ArchiveProgress archives) {
+        return archiveIds.size() < 2
+                || !archives.watermark().awaitsArchive()
+                || archives.slots().stream()
+                                .filter(slot ->
+                                        archiveIds.contains(slot.archiveId()) && slot.position() >= successorPosition)
+                                .count()
+                        >= 2;
     }
 
     /** Release 4cf8e2c has only the alarm. */
@@ -55,7 +69,10 @@ final class ArchivalCheck {
                 && report.handoff().phase() == HandoffPhase.COMMITTED
                 && report.handoff().generation() > generation
                 && archiveStatuses.stream()
-                        .anyMatch(status -> status.path("archivedPosition").asLong()
-                                >= report.execution().position());
+                                .filter(status ->
+                                        status.path("archivedPosition").asLong()
+                                                >= report.execution().position())
+                                .count()
+                        >= Math.min(2, archiveIds.size());
     }
 }

@@ -49,8 +49,8 @@ final class FirstArchive {
         if (!deployment.listArchiveIds().isEmpty()
                 && standbyStatuses.stream().anyMatch(status -> !status.hasNonNull("service"))) {
             throw new UserInputException("the new cluster runs release 0.1.0, which serves no archive, so the history "
-                    + "would lack all of its time; use a later release, or accept that by stopping the archives and "
-                    + "running 'lucerna cluster remove-archive' for each");
+                    + "would lack all of its time; use a later release, or accept that by "
+                    + "running 'lucerna cluster remove-archive' with all of them");
         }
     }
 

@@ -18,6 +18,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
@@ -193,6 +194,7 @@ public final class Upgrade {
                 cluster.getStatusClient()
                         .readStatuses(Node.listOperators(deployment, generation))
                         .values());
+        new LayoutCheck(cluster).checkWitnesses(generation);
 
         var announcement = new Announcement(
                 deployment.exchange().exchangeId(),
@@ -450,7 +452,7 @@ public final class Upgrade {
     }
 
     private void waitUntilArchived(int generation) {
-        var check = new ArchivalCheck(generation, !deployment.listArchiveIds().isEmpty());
+        var check = new ArchivalCheck(generation, deployment.listArchiveIds());
         BooleanSupplier isArchived = () -> check.isArchived(
                 readReports(cluster.listOperators(), StatusClient.COMMAND_TIMEOUT),
                 cluster.getStatusClient()
@@ -458,7 +460,7 @@ public final class Upgrade {
                         .values());
         if (!Waits.pollUntil(ARCHIVE_TIMEOUT, isArchived)) {
             throw new UserInputException("generation=" + generation
-                    + " holds entries that no archive has, as far as the servers that answer know; start its operators and an archive, and repeat the command."
+                    + " holds entries that no archive has, or only one of several, as far as the servers that answer know; start its operators and the archives, or remove a lost archive, and repeat the command."
                     + " Only if their disks are lost for good, accept a hole in the history with '"
                     + ArchivePin.DECLARATION_COMMAND + "'");
         }

@@ -15,12 +15,30 @@ class RemoveArchiveCommandTest {
 
     private static void checkRemoval(String otherStatus) {
         RemoveArchiveCommand.checkHistoryIsCopied(
-                Node.ofArchive(0),
+                List.of(Node.ofArchive(0)),
                 Map.of(Node.ofArchive(0), parseStatus(COMPLETE), Node.ofArchive(1), parseStatus(otherStatus)));
     }
 
     private static JsonNode parseStatus(String text) {
         return JsonMapper.shared().readTree(text.replace('\'', '"'));
+    }
+
+    @Test
+    void silentArchiveMayHoldTheWholeHistory() {
+        assertThatCode(() -> checkSilentRemoval(COMPLETE)).doesNotThrowAnyException();
+        for (String otherStatus : List.of(
+                COMPLETE.replace(": 1,", ": 50,"),
+                COMPLETE.replace("20", "60000"),
+                COMPLETE.replace("[]", "[{'firstPosition': 5}]"))) {
+            assertThatThrownBy(() -> checkSilentRemoval(otherStatus)).hasMessageContaining("does not answer");
+        }
+        assertThatThrownBy(() -> RemoveArchiveCommand.checkHistoryIsCopied(List.of(Node.ofArchive(0)), Map.of()))
+                .hasMessageContaining("--accept-loss");
+    }
+
+    private static void checkSilentRemoval(String otherStatus) {
+        RemoveArchiveCommand.checkHistoryIsCopied(
+                List.of(Node.ofArchive(0)), Map.of(Node.ofArchive(1), parseStatus(otherStatus)));
     }
 
     @Test

@@ -18,6 +18,9 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,11 +86,8 @@ class UpgradeChecksTest {
 
     @Test
     void retiresAClusterOnlyOnEvidenceThatItsEntriesAreArchived() {
-        var check = new ArchivalCheck(1, /* hasArchives= */ true);
-        OperatorReport oldReport = OperatorReport.fromJson("""
-                {"generation": 1, "execution": {"isLoaded": true, "position": 50}, "alarms": [],
-                 "handoff": {"phase": "COMMITTED", "generation": 2, "canShutDown": true}}
-                """);
+        var check = new ArchivalCheck(1, List.of(0));
+        OperatorReport oldReport = createOldReport();
 
         assertThat(check.isArchived(List.of(), createArchiveStatuses(90))).isFalse();
         assertThat(check.isArchived(List.of(oldReport), List.of())).isFalse();
@@ -101,15 +101,43 @@ class UpgradeChecksTest {
                 .isTrue();
     }
 
-    private static List<JsonNode> createArchiveStatuses(long archivedPosition) {
-        return List.of(JsonMapper.shared().valueToTree(Map.of("archivedPosition", archivedPosition)));
+    @Test
+    void retiresAClusterOnlyOnceTwoOfSeveralArchivesHaveItsEntries() {
+        var check = new ArchivalCheck(1, List.of(0, 1));
+        List<OperatorReport> oldReports = List.of(createOldReport());
+
+        assertThat(check.isArchived(oldReports, createArchiveStatuses(50))).isFalse();
+        assertThat(check.isArchived(oldReports, createArchiveStatuses(50, 49))).isFalse();
+        assertThat(check.isArchived(oldReports, createArchiveStatuses(50, 50))).isTrue();
+        assertThat(check.isArchived(List.of(createSuccessorReport(80, 80, 80, 40, 80)), List.of()))
+                .as("the slots of a lagging and of a removed archive")
+                .isFalse();
+        assertThat(check.isArchived(List.of(createSuccessorReport(90, 80, 80, 80)), List.of()))
+                .isTrue();
     }
 
-    private static OperatorReport createSuccessorReport(long verifiedPosition, long releasedPosition) {
+    private static OperatorReport createOldReport() {
+        return OperatorReport.fromJson("""
+                {"generation": 1, "execution": {"isLoaded": true, "position": 50}, "alarms": [],
+                 "handoff": {"phase": "COMMITTED", "generation": 2, "canShutDown": true}}
+                """);
+    }
+
+    private static List<JsonNode> createArchiveStatuses(long... archivedPositions) {
+        return LongStream.of(archivedPositions)
+                .<JsonNode>mapToObj(position -> JsonMapper.shared().valueToTree(Map.of("archivedPosition", position)))
+                .toList();
+    }
+
+    private static OperatorReport createSuccessorReport(
+            long verifiedPosition, long releasedPosition, long... slotPositions) {
+        String slots = IntStream.range(0, slotPositions.length)
+                .mapToObj(id -> "{\"archiveId\": %d, \"position\": %d}".formatted(id, slotPositions[id]))
+                .collect(Collectors.joining(","));
         return OperatorReport.fromJson("""
                 {"generation": 2, "isActiveCluster": true, "verifiedPosition": %d,
-                 "archives": {"watermark": {"mode": "EXPECTED", "position": %d}, "slots": []}}
-                """.formatted(verifiedPosition, releasedPosition));
+                 "archives": {"watermark": {"mode": "EXPECTED", "position": %d}, "slots": [%s]}}
+                """.formatted(verifiedPosition, releasedPosition, slots));
     }
 
     private void claimDirectory(int generation) throws IOException {

@@ -1,0 +1,122 @@
+package com.lucerna.exchange.launcher.provision;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.config.SiteLayout;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.StatusClient;
+import com.lucerna.exchange.replication.state.ClusterState;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The checks of every command that adds, moves, removes or restarts a server. They cover each cluster that is not retired, and
+ * count no server that the manifest suspends as ready.
+ *
+ * @param readinessFilter returns the ready ones of the given servers
+ */
+public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readinessFilter) {
+    private static final int MIN_REMAINING_GATEWAY_COUNT = 2;
+
+    public LayoutCheck(LocalCluster cluster) {
+        this(cluster, nodes -> cluster.listReadyNodes(nodes, StatusClient.COMMAND_TIMEOUT));
+    }
+
+    /** Throws unless the servers can lose any one site of {@code layout} after the change, and after a pending removal. */
+    public void checkSiteLoss(SiteLayout layout, Map<Node, String> newHostsByNode, Collection<Node> removedNodes) {
+        Map<Node, String> hostsByNode = new LinkedHashMap<>();
+        cluster.listNodes().stream()
+                .filter(node -> !removedNodes.contains(node) && !isRemovalPending(node))
+                .forEach(node -> hostsByNode.put(
+                        node, node.getStatusAddress(cluster.getDeployment()).getHostString()));
+        hostsByNode.putAll(newHostsByNode);
+        cluster.listGenerations()
+                .forEach(generation ->
+                        ServerHosts.selectHosts(hostsByNode, generation).checkSiteLoss(layout));
+    }
+
+    private boolean isRemovalPending(Node node) {
+        return node.kind() == Node.Kind.GATEWAY
+                && isSuspended(node)
+                && NodeFiles.isRevoked(cluster.getDeployment(), node.getName());
+    }
+
+    private boolean isSuspended(Node node) {
+        return cluster.getDeployment().loadManifest().suspendedNodes().contains(node.getName());
+    }
+
+    /** Throws unless trading and settlement go on while {@code stoppedNodes} are down. */
+    public void checkStop(List<Node> stoppedNodes) {
+        Stream.concat(
+                        Stream.of(Node.listRegistryServers(cluster.getDeployment())),
+                        cluster.listGenerations().stream()
+                                .map(generation -> Node.listOperators(cluster.getDeployment(), generation)))
+                .filter(group -> !Collections.disjoint(group, stoppedNodes))
+                .forEach(group -> checkReadyCount(group, stoppedNodes, group.size() / 2 + 1, "a majority"));
+        List<Node> gateways = Node.listGateways(cluster.getDeployment());
+        if (gateways.size() > 1
+                && !readinessFilter
+                        .apply(gateways.stream().filter(stoppedNodes::contains).toList())
+                        .isEmpty()) {
+            checkReadyCount(gateways, stoppedNodes, 1, "one");
+        }
+    }
+
+    /** Throws unless enough gateways remain to exclude {@code removedGateways} and to take over as witnesses. */
+    void checkGatewayRemoval(List<Node> removedGateways) {
+        List<Node> gateways = Node.listGateways(cluster.getDeployment());
+        int minCount = Math.max(MIN_REMAINING_GATEWAY_COUNT, gateways.size() / 2 + 1);
+        if (gateways.size() - removedGateways.size() < minCount) {
+            throw new UserInputException("at least " + minCount + " of " + gateways.size()
+                    + " gateways must remain, to take over as witnesses");
+        }
+        checkSiteLoss(cluster.getDeployment().loadManifest().getSiteLayout(), Map.of(), removedGateways);
+        checkReadyCount(gateways, removedGateways, minCount, "at least " + minCount);
+    }
+
+    /**
+     * Throws if the operators of {@code generation} may run a release that reads no manifest, and would therefore wait for a removed
+     * gateway as a witness: its entry stays in {@code lucerna.toml} unless it is the last.
+     */
+    public void checkWitnesses(int generation) {
+        Deployment deployment = cluster.getDeployment();
+        if (ClusterState.logsWitnessSet(deployment.loadCluster(generation).rulesVersion())
+                || deployment.exchange().gateways().size()
+                        == Node.listGateways(deployment).size()) {
+            return;
+        }
+        List<String> answers = Node.listOperators(deployment, generation).stream()
+                .flatMap(node ->
+                        cluster.getStatusClient().requestMetrics(node, StatusClient.COMMAND_TIMEOUT).join().stream())
+                .toList();
+        if (answers.isEmpty()
+                || !answers.stream().allMatch(metrics -> metrics.contains(DeploymentManifest.VERSION_GAUGE))) {
+            throw new UserInputException("generation=" + generation
+                    + " does not answer, or runs a release that reads no manifest. After a restart that release would wait for"
+                    + " the removed gateway ids=" + deployment.loadManifest().removedGatewayIds()
+                    + "; retire it, and go back only in the rules, with --rules-version");
+        }
+    }
+
+    private void checkReadyCount(List<Node> group, List<Node> stoppedNodes, int minCount, String minCountText) {
+        List<Node> readyNodes = readinessFilter.apply(group.stream()
+                .filter(node -> !stoppedNodes.contains(node) && !isSuspended(node))
+                .toList());
+        if (readyNodes.size() < minCount) {
+            throw new UserInputException(minCountText + " of " + listNames(group) + " must stay and be ready, but only "
+                    + listNames(readyNodes)
+                    + " would; start the others, repeat an interrupted change first, or move fewer at a time");
+        }
+    }
+
+    private static List<String> listNames(List<Node> nodes) {
+        return nodes.stream().map(Node::getName).toList();
+    }
+}

@@ -1,0 +1,170 @@
+package com.lucerna.exchange.launcher.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.doctor.DoctorCommand;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.LayoutCheck;
+import com.lucerna.exchange.launcher.provision.Provisioner;
+import com.lucerna.exchange.launcher.upgrade.Upgrade;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** The commands against three servers of each kind, of which only the status ports run. */
+class LayoutCheckTest {
+    private static final String HOSTS = "127.0.0.1,127.0.0.2,127.0.0.3";
+    private static final String SITES = " --site a=127.0.0.1 --site b=127.0.0.2 --site c=127.0.0.3";
+
+    @TempDir
+    private Path directory;
+
+    private final List<HttpServer> servers = new ArrayList<>();
+    private final Set<String> unreadyNames = ConcurrentHashMap.newKeySet();
+    private volatile String metrics = DeploymentManifest.VERSION_GAUGE + " 1000\n";
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void suspendedGatewayDoesNotRemain() throws IOException {
+        Deployment deployment = createDeployment("");
+        deployment.updateManifest(draft -> draft.suspendedNodes.add("gateway-1"));
+        startServers(Node.listGateways(deployment));
+        startServers(Node.listOperators(deployment, 1));
+
+        assertRefused(new RemoveGatewayCommand(), "gateway-2 --timeout-s 1", "but only [gateway-0] would");
+    }
+
+    @Test
+    void unreadyGatewayDoesNotRemain() throws IOException {
+        startServers(new LocalCluster(createDeployment(""), true).listNodes());
+        unreadyNames.add("gateway-0");
+
+        assertRefused(new RemoveGatewayCommand(), "gateway-2 --timeout-s 1", "but only [gateway-1] would");
+        assertRefused(new MoveNodeCommand(), "gateway-1=127.0.0.5 gateway-2=127.0.0.6", "one of [gateway-0");
+    }
+
+    @Test
+    void moveLeavesOneGateway() throws IOException {
+        startServers(new LocalCluster(createDeployment(""), true).listNodes());
+
+        assertRefused(
+                new MoveNodeCommand(),
+                "gateway-0=127.0.0.4 gateway-1=127.0.0.5 gateway-2=127.0.0.6",
+                "but only [] would");
+    }
+
+    @Test
+    void remainingArchivesCanLoseASite() throws IOException {
+        Deployment deployment = createDeployment(SITES);
+
+        assertRefused(new RemoveArchiveCommand(), "archive-1 --accept-loss", "would leave 0 of 1 archives");
+        runCommand(new RemoveArchiveCommand(), "archive-0 archive-1");
+        assertThat(deployment.listArchiveIds()).isEmpty();
+    }
+
+    @Test
+    void activeClusterCanLoseASiteWhileAStandbyExists() throws IOException {
+        Deployment deployment = createDeployment(SITES);
+        addStandby(deployment, List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), RulesVersion.CURRENT);
+
+        assertRefused(new MoveNodeCommand(), "operator-1-2=127.0.0.1", "site=a would leave 1 of 3 operators");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releaseWithoutAManifestCannotFollowTheRemovalOfAGateway(boolean isRunning) throws IOException {
+        Deployment deployment = createDeployment("");
+        addStandby(deployment, List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), RulesVersion.V4);
+        deployment.updateManifest(draft -> draft.removedGatewayIds.add(0));
+        var cluster = new LocalCluster(Deployment.load(directory), true);
+        if (isRunning) {
+            startServers(Node.listOperators(deployment, 2));
+            assertThatCode(() -> new LayoutCheck(cluster).checkWitnesses(2)).doesNotThrowAnyException();
+            metrics = "";
+        }
+
+        assertThatThrownBy(() -> new Upgrade(cluster).announce(2, 10)).hasMessageContaining("removed gateway ids=[0]");
+    }
+
+    @Test
+    void restartLeavesAMajorityOfReplicasAndOneGateway() throws IOException {
+        Deployment deployment = createDeployment("");
+        startServers(Node.listRegistryServers(deployment));
+        startServers(Node.listGateways(deployment).subList(0, 2));
+        assertThat(List.of("registry-1", "gateway-0")).allMatch(this::isRestartAllowed);
+
+        unreadyNames.addAll(List.of("registry-2", "gateway-1"));
+
+        assertThat(List.of("registry-1", "gateway-0")).noneMatch(this::isRestartAllowed);
+        assertThat(List.of("registry-2", "gateway-1", "gateway-2")).allMatch(this::isRestartAllowed);
+    }
+
+    private boolean isRestartAllowed(String name) {
+        return new CommandLine(new DoctorCommand()).execute("--before-restart", name, "--dir", directory.toString())
+                == 0;
+    }
+
+    private Deployment createDeployment(String siteArguments) throws IOException {
+        Files.writeString(directory.resolve("settings.toml"), "[log]\npreallocated_bytes = 0\n");
+        runCommand(
+                new InitCommand(),
+                "--base-port 0 --operators " + HOSTS + " --gateways " + HOSTS + " --registry " + HOSTS + siteArguments);
+        return Deployment.load(directory);
+    }
+
+    private static void addStandby(Deployment deployment, List<String> hosts, int rulesVersion) {
+        DeploymentBuilder.addGeneration(deployment, hosts, 1, rulesVersion, Provisioner.createProvisioner(null));
+    }
+
+    private void startServers(List<Node> nodes) throws IOException {
+        for (Node node : nodes) {
+            InetSocketAddress address = node.getStatusAddress(Deployment.load(directory));
+            HttpServer server = HttpServer.create(
+                    new InetSocketAddress(address.getHostString(), address.getPort()), 0, "/", exchange -> {
+                        String body = exchange.getRequestURI().getPath().equals("/metrics")
+                                ? metrics
+                                : "{\"service\": {}, \"ready\": " + !unreadyNames.contains(node.getName()) + "}";
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+                        exchange.close();
+                    });
+            servers.add(server);
+            server.start();
+        }
+    }
+
+    private void assertRefused(Runnable command, String arguments, String expectedMessage) {
+        long version = Deployment.load(directory).loadManifest().getVersion();
+        assertThatThrownBy(() -> runCommand(command, arguments)).hasMessageContaining(expectedMessage);
+        assertThat(Deployment.load(directory).loadManifest().getVersion()).isEqualTo(version);
+    }
+
+    private void runCommand(Runnable command, String arguments) {
+        CommandLine.populateCommand(command, (arguments + " --dir " + directory).split(" ", -1))
+                .run();
+    }
+}
