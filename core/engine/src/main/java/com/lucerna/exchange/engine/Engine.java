@@ -142,6 +142,9 @@ public interface Engine extends AutoCloseable {
     /** Returns the id of the key that has session {@code sessionId}, or 0 if no such session exists. */
     int findSessionKeyId(int sessionId);
 
+    /** Returns the unrevoked keys that key {@code keyId} has created itself, which its revocation would revoke too. */
+    int[] listCreatedKeyIds(int keyId);
+
     /** Returns the first account from {@code minAccountId} on, or -1. */
     int findAccountId(int minAccountId);
 

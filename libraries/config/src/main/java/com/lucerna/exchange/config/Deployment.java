@@ -160,6 +160,13 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
         return directory.resolve("cluster-" + generation + ".retired");
     }
 
+    public void markRetired(int generation) {
+        DurableFiles.replaceFile(
+                getRetiredMarker(generation),
+                "While this file exists, 'lucerna cluster' ignores this cluster.\n",
+                DurableFiles.Access.PUBLIC);
+    }
+
     public Path getSettingsFile() {
         return directory.resolve("settings.toml");
     }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.config;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -49,6 +50,23 @@ public record ExchangeHistory(
 
     public Set<Integer> parseRevokedKeyIds() {
         return parseKeyIds(revokedKeyIds);
+    }
+
+    public ExchangeHistory addRevokedKeyIds(Collection<Integer> keyIds) {
+        String text = Stream.concat(parseRevokedKeyIds().stream(), keyIds.stream())
+                .distinct()
+                .sorted()
+                .map(String::valueOf)
+                .collect(Collectors.joining(","));
+        return new ExchangeHistory(
+                formatVersion,
+                historyId,
+                restoredAtMs,
+                firstAccountId,
+                firstKeyId,
+                text,
+                firstEngineAccountId,
+                firstEngineKeyId);
     }
 
     private static Set<Integer> parseKeyIds(String text) {

@@ -12,8 +12,28 @@ import java.util.stream.Stream;
  * file whose name is the key id, so concurrent commands need no lock.
  */
 public record RevocationRecords(Deployment deployment) {
-    public void addKeyId(int keyId) {
-        DurableFiles.replaceFile(getDirectory().resolve(String.valueOf(keyId)), "", DurableFiles.Access.PUBLIC);
+    /** Returns whether the record is new. */
+    public boolean addKeyId(int keyId) {
+        boolean isNew = !Files.exists(getFile(keyId));
+        DurableFiles.replaceFile(getFile(keyId), "", DurableFiles.Access.PUBLIC);
+        return isNew;
+    }
+
+    public void removeKeyId(int keyId) {
+        DurableFiles.deleteFile(getFile(keyId));
+    }
+
+    /** Adds the records to the history file of a restored exchange, since a restore on another host has not read them. */
+    public void updateHistory() {
+        ExchangeHistory history = ExchangeHistory.loadHistory(deployment);
+        List<Integer> keyIds = listKeyIds();
+        if (history.historyId() != 0 && !history.parseRevokedKeyIds().containsAll(keyIds)) {
+            history.addRevokedKeyIds(keyIds).saveHistory(deployment);
+        }
+    }
+
+    private Path getFile(int keyId) {
+        return getDirectory().resolve(String.valueOf(keyId));
     }
 
     public List<Integer> listKeyIds() {

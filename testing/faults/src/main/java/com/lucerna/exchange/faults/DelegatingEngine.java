@@ -114,6 +114,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public int[] listCreatedKeyIds(int keyId) {
+        return delegate.listCreatedKeyIds(keyId);
+    }
+
+    @Override
     public int findAccountId(int minAccountId) {
         return delegate.findAccountId(minAccountId);
     }

@@ -116,10 +116,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills the operators of a cluster, and leaves it out of later starts. Its files stay. */
     public void retireGeneration(int generation) {
         List<Node> operators = Node.listOperators(deployment, generation);
-        DurableFiles.replaceFile(
-                deployment.getRetiredMarker(generation),
-                "While this file exists, 'lucerna cluster' ignores this cluster.\n",
-                DurableFiles.Access.PUBLIC);
+        deployment.markRetired(generation);
         ScrapeTargets.writeFile(deployment);
         operators.forEach(this::killNode);
     }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.RevocationRecords;
+import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
@@ -12,6 +13,7 @@ import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the key changes that a restore loses: those in the registry, and those that the logs on this host hold after its source. */
@@ -43,9 +46,21 @@ final class LostKeyChanges {
         addChange(registered.maxEngineKeyId(), /* isRevoked= */ false);
     }
 
-    /** Reads the administrator's records, the archives, and the operators from {@code firstGeneration} on. */
-    KeyChanges collectChanges(Deployment deployment, int firstGeneration) {
-        new RevocationRecords(deployment).listKeyIds().forEach(keyId -> addChange(keyId, /* isRevoked= */ true));
+    /** Returns the keys of the administrator's records, and all that their revocation would revoke in {@code restored}. */
+    static Set<Integer> listRecordedKeyIds(Deployment deployment, Engine restored) {
+        Set<Integer> keyIds = new HashSet<>();
+        var pendingIds = new ArrayDeque<>(new RevocationRecords(deployment).listKeyIds());
+        for (Integer keyId; (keyId = pendingIds.poll()) != null; ) {
+            if (keyIds.add(keyId)) {
+                IntStream.of(restored.listCreatedKeyIds(keyId)).forEach(pendingIds::add);
+            }
+        }
+        return keyIds;
+    }
+
+    /** Adds the result of {@link #listRecordedKeyIds}, and reads the archives and the operators from {@code firstGeneration} on. */
+    KeyChanges collectChanges(Deployment deployment, int firstGeneration, Set<Integer> recordedKeyIds) {
+        recordedKeyIds.forEach(keyId -> addChange(keyId, /* isRevoked= */ true));
         for (int generation : deployment.listGenerations()) {
             for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
                 DataLocation operator = DataLocation.locateOperator(deployment, generation, id);

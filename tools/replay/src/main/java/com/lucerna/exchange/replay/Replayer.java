@@ -22,6 +22,7 @@ import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.replication.state.StateMachine;
 import java.io.PrintWriter;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -41,6 +42,7 @@ final class Replayer {
     private long verifiedEpoch;
     private int verifiedCount;
     private int threadCount = 1;
+    private Consumer<Engine> finalStateReader = _ -> {};
 
     /**
      * The outcome of a replay.
@@ -80,6 +82,12 @@ final class Replayer {
         this.threadCount = threadCount;
     }
 
+    /** Sets what reads the engine after the last entry. */
+    Replayer setFinalStateReader(Consumer<Engine> reader) {
+        finalStateReader = reader;
+        return this;
+    }
+
     /** Replays up to {@code lastPosition}. */
     Report replayHistory(long lastPosition, Observer observer) {
         if (threadCount > 1) {
@@ -98,6 +106,7 @@ final class Replayer {
             long startNs = System.nanoTime();
             submitEntries(cursor, lastPosition, pipeline);
             ExchangeReplyDecoder exchange = queryExchange(pipeline);
+            finalStateReader.accept(start.engine());
             return new Report(
                     machine.getState(),
                     exchange.maxAccountId(),

@@ -22,9 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,6 +69,9 @@ public final class RestoreCommand extends OfflineCommand {
             description =
                     "The id of the new history, to repeat a completed restore on one host, or to choose a SOURCE from before the last restore. Default: derived from SOURCE.")
     private @Nullable Long historyId;
+
+    /** For the state at the end of the last verified history. */
+    private Set<Integer> recordedKeyIds = Set.of();
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
@@ -168,32 +171,30 @@ public final class RestoreCommand extends OfflineCommand {
             lostAbort = LostAbort.findEntry(state, registry.getClusters()).orElse(null);
         }
         KeyChanges keys = new LostKeyChanges(registeredKeys, state.getPosition(), out)
-                .collectChanges(deployment, cluster.generation());
+                .collectChanges(deployment, cluster.generation(), recordedKeyIds);
         // Before rules version 6, one sequence of ids runs through the engine's range.
         boolean hasEngineRange = new Rules(state.getRulesVersion()).separatesIdRanges();
         int maxLostKeyId = Math.max(keys.maxIssuedKeyId(), hasEngineRange ? 0 : keys.maxEngineKeyId());
         var history = new ExchangeHistory(
-                Deployment.FORMAT_VERSION,
-                Objects.requireNonNullElse(historyId, derivedId),
-                Instant.now().toEpochMilli(),
-                Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
-                Math.max(previous.firstKeyId(), Math.max(report.maxKeyId(), maxLostKeyId) + 1) + SKIPPED_ID_COUNT,
-                Stream.concat(previous.parseRevokedKeyIds().stream(), keys.revokedKeyIds().stream())
-                        .distinct()
-                        .sorted()
-                        .map(String::valueOf)
-                        .collect(Collectors.joining(",")),
-                skipEngineIds(
-                        hasEngineRange,
-                        previous.firstEngineAccountId(),
-                        report.maxEngineAccountId(),
-                        report.maxAccountId()),
-                skipEngineIds(
-                        hasEngineRange,
-                        previous.firstEngineKeyId(),
-                        report.maxEngineKeyId(),
-                        keys.maxEngineKeyId(),
-                        report.maxKeyId()));
+                        Deployment.FORMAT_VERSION,
+                        Objects.requireNonNullElse(historyId, derivedId),
+                        Instant.now().toEpochMilli(),
+                        Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
+                        Math.max(previous.firstKeyId(), Math.max(report.maxKeyId(), maxLostKeyId) + 1)
+                                + SKIPPED_ID_COUNT,
+                        previous.revokedKeyIds(),
+                        skipEngineIds(
+                                hasEngineRange,
+                                previous.firstEngineAccountId(),
+                                report.maxEngineAccountId(),
+                                report.maxAccountId()),
+                        skipEngineIds(
+                                hasEngineRange,
+                                previous.firstEngineKeyId(),
+                                report.maxEngineKeyId(),
+                                keys.maxEngineKeyId(),
+                                report.maxKeyId()))
+                .addRevokedKeyIds(keys.revokedKeyIds());
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
                     .stageServers(location, targetIds, report.verifiedEpoch(), registered, lostAbort);
@@ -235,6 +236,8 @@ public final class RestoreCommand extends OfflineCommand {
                 HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
             reportDamage(history, out);
             Replayer.Report report = new Replayer(history, epoch -> findRegistered(registry, epoch), out)
+                    .setFinalStateReader(
+                            engine -> recordedKeyIds = LostKeyChanges.listRecordedKeyIds(deployment, engine))
                     .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});
             if (report.mismatch() != null) {
                 throw new UserInputException(report.mismatch());

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Replaces the files of several directories and {@code history.toml}, all or none. The new files are staged beside the old
@@ -78,7 +79,22 @@ final class RestoreTransaction implements AutoCloseable {
         directories.forEach(this::lockDirectory);
         directories.forEach(directory -> installFiles(directory, pending.archiveName()));
         pending.history().saveHistory(deployment);
+        retireEarlierClusters(directories);
         DurableFiles.deleteFile(PendingRestore.getFile(deployment));
+    }
+
+    /** The clusters before the restored one have disks of the old history, so they cannot start again. Their files stay. */
+    private void retireEarlierClusters(List<Path> restoredDirectories) {
+        List<Integer> generations = deployment.listGenerations();
+        generations.stream()
+                .filter(generation -> IntStream.range(
+                                0,
+                                deployment.loadCluster(generation).operators().size())
+                        .mapToObj(id -> deployment.getDataDirectory(Deployment.getOperatorName(generation, id)))
+                        .anyMatch(restoredDirectories::contains))
+                .findFirst()
+                .ifPresent(restored ->
+                        generations.subList(0, generations.indexOf(restored)).forEach(deployment::markRetired));
     }
 
     private void lockDirectory(Path directory) {

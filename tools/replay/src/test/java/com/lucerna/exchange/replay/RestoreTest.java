@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
@@ -94,6 +95,26 @@ class RestoreTest {
                 Directories.deleteTree(runDirectory);
             }
         }
+    }
+
+    @Test
+    void retiresTheClustersBeforeTheRestoredOne() {
+        Deployment deployment = exchange.deployment;
+        ClusterConfig first = deployment.loadCluster(1);
+        for (int generation : List.of(2, 3)) {
+            deployment.saveCluster(
+                    new ClusterConfig(1, generation, generation - 1, first.rulesVersion(), 100, first.operators()));
+        }
+
+        try (var transaction = new RestoreTransaction(deployment)) {
+            transaction.stageDirectory(deployment.getDataDirectory("operator-2-1"));
+            transaction.stageDirectory(deployment.getDataDirectory("operator-3-1"));
+            transaction.finishRestore(transaction.commitRestore("operator-2-0", "", HISTORY));
+        }
+
+        assertThat(deployment.listGenerations())
+                .filteredOn(generation -> Files.exists(deployment.getRetiredMarker(generation)))
+                .containsExactly(1);
     }
 
     @Test

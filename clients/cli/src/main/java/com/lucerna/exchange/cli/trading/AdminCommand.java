@@ -166,9 +166,11 @@ public final class AdminCommand implements Subcommand {
         @Parameters(paramLabel = "KEY")
         private int revokedKeyId;
 
+        private boolean isRecordNew;
+
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
-            // The record precedes the command, whose outcome may stay unknown. The engine rejects all other ids.
+            // The record precedes the command, whose outcome may stay unknown. No key has a higher id.
             ExchangeStatistics statistics = client.getStatistics();
             int maxKeyId =
                     Math.max(statistics.maxKeyId(), Limits.isEngineId(revokedKeyId) ? statistics.maxEngineKeyId() : 0);
@@ -179,9 +181,17 @@ public final class AdminCommand implements Subcommand {
             return "revoked key " + revokedKeyId;
         }
 
+        /** A rejected revocation must not take effect at a restore. {@code UNKNOWN_KEY} also answers a repeated one. */
+        @Override
+        void handleResult(CommandResult result) {
+            if (isRecordNew && !result.isOk() && result.code() != ResultCode.UNKNOWN_KEY) {
+                new RevocationRecords(deploymentOption.loadDeployment()).removeKeyId(revokedKeyId);
+            }
+        }
+
         private void recordRevocation() {
             try {
-                new RevocationRecords(deploymentOption.loadDeployment()).addKeyId(revokedKeyId);
+                isRecordNew |= new RevocationRecords(deploymentOption.loadDeployment()).addKeyId(revokedKeyId);
             } catch (UncheckedIOException exception) {
                 // A leaked key must be revocable from a read-only or full directory too.
                 System.err.println("warning: " + exception.getMessage() + "; repeat this revocation after a restore");

@@ -30,6 +30,7 @@ abstract class SignedCommand extends ClientCommand {
         for (int planCount = 1; planCount < MAX_PLAN_COUNT && needsNewPlan(result); planCount++) {
             result = client.administer(() -> planCommands(client), signer);
         }
+        handleResult(result);
         return reportResult(result, successMessage);
     }
 
@@ -41,6 +42,9 @@ abstract class SignedCommand extends ClientCommand {
                         + " has a value that the trading rules do not allow")
                 .orElseGet(() -> super.explainRejection(result));
     }
+
+    /** Takes the final result, which a refusal or an unknown outcome does not have. */
+    void handleResult(CommandResult result) {}
 
     boolean needsNewPlan(CommandResult result) {
         return false;

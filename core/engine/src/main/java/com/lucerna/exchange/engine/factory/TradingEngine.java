@@ -181,6 +181,11 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public int[] listCreatedKeyIds(int keyId) {
+        return state.owners.listCreatedKeyIds(keyId);
+    }
+
+    @Override
     public int findAccountId(int minAccountId) {
         int accountId = state.accounts.ids.findIdFrom(minAccountId);
         return MarginSettings.isIsolated(accountId) ? IdSet.NO_ID : accountId;

@@ -217,6 +217,17 @@ public final class Owners {
         return listRecords(keysByOwner, ownerId, sessions.keys);
     }
 
+    /** Returns the unrevoked keys that key {@code creatorKeyId} has created, in ascending order. */
+    public int[] listCreatedKeyIds(int creatorKeyId) {
+        long creator = sessions.findKey(creatorKeyId);
+        return creator == NO_RECORD
+                ? new int[0]
+                : listCreatedKeys(KeyRecord.ACCOUNT_ID.get(creator))
+                        .filter(key -> KeyRecord.CREATOR_KEY_ID.get(key) == creatorKeyId)
+                        .mapToInt(KeyRecord.KEY_ID::get)
+                        .toArray();
+    }
+
     /** Returns the records of an owner's controls, by (level, targetId). */
     public LongStream listControls(int ownerId) {
         return listRecords(controlsByOwner, ownerId, controls);

@@ -120,11 +120,8 @@ final class ApiKeys {
         connections.endSessionsOfKey(key);
         listener.onKeyChanged(keyId, true);
         // Whoever held the key could read the secrets of the keys that it created.
-        for (long createdKey : state.owners
-                .listCreatedKeys(KeyRecord.ACCOUNT_ID.get(key))
-                .filter(other -> KeyRecord.CREATOR_KEY_ID.get(other) == keyId)
-                .toArray()) {
-            revokeKey(KeyRecord.KEY_ID.get(createdKey), senderKeyId);
+        for (int createdKeyId : state.owners.listCreatedKeyIds(keyId)) {
+            revokeKey(createdKeyId, senderKeyId);
         }
         return ResultCode.OK;
     }

@@ -4,6 +4,7 @@ import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.KeyDirectory;
+import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -58,6 +59,7 @@ public record Bundle(
     /** Writes the current bundle of each server that holds its own keys, and returns their directory. */
     public static Path writeBundles(Deployment deployment) {
         Path directory = getDirectory(deployment);
+        new RevocationRecords(deployment).updateHistory();
         for (Node node : new LocalCluster(deployment, true).listNodes()) {
             KeyDirectory keys = deployment.getKeys(node.getName());
             if (Files.exists(keys.getPublicKeysFile())) {

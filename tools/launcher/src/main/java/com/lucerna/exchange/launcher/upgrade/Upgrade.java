@@ -429,6 +429,13 @@ public final class Upgrade {
 
     /** Stops a cluster on this machine for good: an old one that is no longer needed, or one that never took over. */
     public void retire(int generation) {
+        if (!Files.exists(deployment.getRetiredMarker(generation))) {
+            checkRetirable(generation);
+        }
+        cluster.retireGeneration(generation);
+    }
+
+    private void checkRetirable(int generation) {
         ClusterHistory history = readHistory();
         int confirmedGeneration = history.getConfirmedCluster().generation();
         int pendingGeneration = history.findPending()
@@ -448,7 +455,6 @@ public final class Upgrade {
         if (generation <= confirmedGeneration) {
             waitUntilArchived(generation);
         }
-        cluster.retireGeneration(generation);
     }
 
     private void waitUntilArchived(int generation) {

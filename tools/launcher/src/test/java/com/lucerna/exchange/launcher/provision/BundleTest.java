@@ -12,6 +12,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.RegistryReplicas;
+import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
@@ -497,6 +498,19 @@ class BundleTest {
         assertThat(Files.getAttribute(loadHost("gateway-0").getTlsKeyFile("gateway-0"), "unix:uid"))
                 .as("the owner of the TLS key")
                 .isEqualTo(serviceUserId);
+    }
+
+    @Test
+    void bundlesAfterARestoreCarryTheAdministratorsRevocations() {
+        new RevocationRecords(administrator).addKeyId(4);
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 7, 7, 0, 0)
+                .addRevokedKeyIds(List.of(9))
+                .saveHistory(administrator);
+
+        installBundle("gateway-0");
+
+        assertThat(ExchangeHistory.loadHistory(loadHost("gateway-0")).revokedKeyIds())
+                .isEqualTo("4,9");
     }
 
     @Test
