@@ -53,7 +53,8 @@ public final class Caller {
             SourceQuota<Channel> connections,
             AnonymousCallLimiter anonymousCalls,
             AnonymousCallLimiter newConnections,
-            AnonymousCallLimiter signatureChecks) {}
+            AnonymousCallLimiter signatureChecks,
+            InputBudget inputBeforeLogin) {}
 
     public Caller(Policy policy, Channel channel, Object source) {
         this.policy = policy;
@@ -125,6 +126,8 @@ public final class Caller {
     public ApiKey attachKey(ApiKey key) {
         if (!hasKey) {
             hasKey = true;
+            // A revoked key passes the check of its signature, and never logs in.
+            input.setBudgetIfAbsent(policy.inputBeforeLogin());
             limitOutput(MAX_QUEUED_BYTES);
         }
         return key;

@@ -1,9 +1,12 @@
 package com.lucerna.exchange.webapi.access;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +15,22 @@ import org.jspecify.annotations.Nullable;
  * decoders request more input by themselves. It is the pipeline's first handler, and any thread may call it.
  */
 public final class InputGate extends ChannelDuplexHandler {
+    private static final int MIN_READ_BYTES = 64;
+    private static final int INITIAL_READ_BYTES = 2 << 10;
+
+    /** One TLS record. Each connection can send this much beyond its budget, and an owner may have thousands. */
+    private static final int MAX_READ_BYTES = 16 << 10;
+
     private final Channel channel;
     private int pauseCount;
-    private volatile @Nullable InputBudget budget;
+    private @Nullable InputBudget budget;
+    private @Nullable Future<?> pacingTimer;
 
     InputGate(Channel channel) {
         this.channel = channel;
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES));
     }
 
     public synchronized void pauseInput() {
@@ -29,22 +42,37 @@ public final class InputGate extends ChannelDuplexHandler {
         channel.config().setAutoRead(--pauseCount == 0);
     }
 
-    void setBudget(InputBudget ownerBudget) {
-        budget = ownerBudget;
+    /** Also ends a pause that the previous budget caused. */
+    synchronized void setBudget(InputBudget newBudget) {
+        budget = newBudget;
+        endPacing();
+    }
+
+    synchronized void setBudgetIfAbsent(InputBudget newBudget) {
+        budget = Objects.requireNonNullElse(budget, newBudget);
     }
 
     /** The bytes that overdraw the budget still pass, so a quiet connection's next call never waits. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        InputBudget ownerBudget = budget;
-        long pauseNs = ownerBudget == null
-                ? 0
-                : ownerBudget.chargeBytes(((ByteBuf) message).readableBytes(), System.nanoTime());
-        if (pauseNs > 0) {
-            pauseInput();
-            var _ = context.executor().schedule(this::resumeInput, pauseNs, TimeUnit.NANOSECONDS);
-        }
+        chargeBytes(((ByteBuf) message).readableBytes());
         context.fireChannelRead(message);
+    }
+
+    private synchronized void chargeBytes(int byteCount) {
+        long pauseNs = budget == null ? 0 : budget.chargeBytes(byteCount, System.nanoTime());
+        if (pauseNs > 0 && pacingTimer == null) {
+            pauseInput();
+            pacingTimer = channel.eventLoop().schedule(this::endPacing, pauseNs, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private synchronized void endPacing() {
+        if (pacingTimer != null) {
+            pacingTimer.cancel(/* mayInterruptIfRunning= */ false);
+            pacingTimer = null;
+            resumeInput();
+        }
     }
 
     @Override

@@ -57,7 +57,9 @@ public final class UserSubscribers {
     void publishEvent(byte[] json) {
         int freeCount = freeCopyCounter.getAsInt();
         if (subscribers.size() > freeCount) {
-            int copyCount = freeCount + copyBudget.acquireCopies(subscribers.size() - freeCount, clock.time());
+            int copyCount = freeCount
+                    + copyBudget.acquireCopies(
+                            subscribers.size() - freeCount, /* needsFormatting= */ freeCount == 0, clock.time());
             while (subscribers.size() > copyCount) {
                 subscribers.removeLast().close("this owner has too many user data streams for its event rate");
             }

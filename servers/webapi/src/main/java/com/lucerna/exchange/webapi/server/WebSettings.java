@@ -5,6 +5,7 @@ import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.access.AnonymousCallLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
+import com.lucerna.exchange.webapi.access.InputBudget;
 import org.agrona.concurrent.EpochClock;
 
 /**
@@ -52,6 +53,7 @@ public record WebSettings(
                 new SourceQuota<>(maxConnections),
                 new AnonymousCallLimiter(anonymousCallsPerSecond, clock),
                 new AnonymousCallLimiter(connectionsPerSecond, clock),
-                new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, GUARANTEED_SIGNATURE_CHECKS_PER_SECOND, clock));
+                new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, GUARANTEED_SIGNATURE_CHECKS_PER_SECOND, clock),
+                new InputBudget());
     }
 }

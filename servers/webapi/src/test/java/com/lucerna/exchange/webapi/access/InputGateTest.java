@@ -5,19 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class InputGateTest {
     private final InputBudget budget = new InputBudget();
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final InputGate gate = new InputGate(channel);
+
+    @BeforeEach
+    void addGate() {
+        channel.pipeline().addLast(gate);
+        channel.freezeTime();
+        gate.setBudgetIfAbsent(budget);
+    }
+
+    @Test
+    void aLoginEndsThePauseThatKeysWithoutOneCaused() {
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[2_000_000]));
+
+        gate.setBudget(new InputBudget());
+
+        assertThat(channel.config().isAutoRead()).isTrue();
+    }
 
     @Test
     void pausesAConnectionUntilItsOwnerHasRepaidItsBytes() {
-        var channel = new EmbeddedChannel();
-        var gate = new InputGate(channel);
-        channel.pipeline().addLast(gate);
-        channel.freezeTime();
-        gate.setBudget(budget);
-
         assertThat(channel.writeInbound(Unpooled.wrappedBuffer(new byte[2_000_000])))
                 .isTrue();
 

@@ -87,6 +87,16 @@ final class UserSubscribersTest {
         assertThat(socket.isClosed).isTrue();
     }
 
+    @Test
+    void aKeyWithoutAFreeCopyGetsAShorterBurst() {
+        subscribers.shareBudget(new CopyBudget(), () -> 0);
+
+        publishEvents(100_000, 0);
+
+        assertThat(sockets.stream().mapToInt(socket -> socket.eventCount).sum())
+                .isEqualTo(CopyBudget.MAX_FORMATTED_COPY_COUNT);
+    }
+
     private void publishEvents(int eventCount, long intervalMs) {
         for (int index = 0; index < eventCount; index++) {
             nowMs += intervalMs;
