@@ -6,6 +6,7 @@ import static com.lucerna.exchange.gateway.TestMessages.REDUCE_ONLY_ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
@@ -207,5 +208,21 @@ class AccountBudgetTest {
         client.send(client.encodeLogin(ShardFixture.KEY));
 
         assertThat(client.takeReceived()).containsExactly("login UNAVAILABLE");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k57-rate-limit-multiplies-by-gateways", message = "the second gateway")
+    void twoGatewaysShareTheRateLimitOfAnAccount() {
+        fixture.requestsPerSecond = 1;
+        fixture.accountId = 3;
+        fixture.logIn(3, 0).sendRequests(1, ORDER);
+        ShardFixture other = ShardFixture.createStarted(1, List.of());
+        other.requestsPerSecond = 1;
+        other.accountId = 3;
+        TestClient client = other.logIn(4, 0);
+
+        client.sendRequests(1, ORDER);
+
+        assertThat(client.takeReceived()).as("the second gateway").anyMatch(frame -> frame.contains("RATE_LIMITED"));
     }
 }
