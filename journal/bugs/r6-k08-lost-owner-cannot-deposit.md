@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** Owners whose deposits no log has still rely on the estimate.
 
-**Test.** Three tests of `OwnerWalletTest`, from `anOwnerThatTheLogRestoresDepositsToItsAccountAgain` on.
+**Test.** `OwnerWalletTest.anOwnerThatTheLogRestoresDepositsToItsAccountAgain`, `anAcceptedLossReusesNoAccountId` and `skippedIdsDoNotCloseTheFaucet`.

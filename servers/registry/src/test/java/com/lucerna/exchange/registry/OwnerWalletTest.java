@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnerWalletTest {
     private static final int ACCOUNT_ID = Limits.FIRST_OWNER_KEY_ID;
@@ -91,8 +93,12 @@ class OwnerWalletTest {
         assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(2 * MIN_AMOUNT);
     }
 
-    @Test
-    void anAcceptedLossReusesNoAccountId() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAcceptedLossReusesNoAccountId(boolean hasDiverged) {
+        if (hasDiverged) {
+            RegistryFixture.registerRulesVersion(registry, 1, 6);
+        }
         try (SqliteRegistry original = SqliteRegistry.createInMemory(genesis)) {
             original.fundOwner(createFunding(1, OWNER));
             assertThatThrownBy(() -> registry.renewReceipt(original.renewReceipt(JournalReceipt.NONE)))
@@ -133,19 +139,6 @@ class OwnerWalletTest {
         assertThat(registry.depositOwnerFunds(
                         OwnerDepositRequest.signRequest(EXCHANGE_ID, ACCOUNT_ID, 2, MIN_AMOUNT, OWNER)))
                 .isEqualTo(new Deposit(2, ACCOUNT_ID, MIN_AMOUNT, OWNER.getVerifyingKey()));
-    }
-
-    @Test
-    void anAcceptedLossOfADivergedBranchReusesNoAccountId() {
-        RegistryFixture.registerRulesVersion(registry, 1, 6);
-        try (SqliteRegistry original = SqliteRegistry.createInMemory(genesis)) {
-            original.fundOwner(createFunding(1, OWNER));
-            assertThatThrownBy(() -> registry.renewReceipt(original.renewReceipt(JournalReceipt.NONE)))
-                    .isInstanceOf(RegistryUnavailableException.class);
-        }
-        registry.acceptLoss(CreditedDeposits.NONE);
-
-        assertThat(fundOwner(2, STRANGER).accountId()).isGreaterThan(ACCOUNT_ID);
     }
 
     @Test
