@@ -40,6 +40,7 @@ class SessionAllocatorTest {
 
         long session = allocator.allocateSession(secondOwnerKey, 1);
 
+        assertThat(session).isNotEqualTo(NO_RECORD);
         assertThat(SessionRecord.SESSION_ID.get(session)).isEqualTo(3);
         assertThat(sessions.getAccountId(3)).isEqualTo(Limits.FIRST_OWNER_KEY_ID + 1);
         assertThat(sessions.getSessionCount()).isEqualTo(TABLE_LIMIT);
@@ -62,6 +63,7 @@ class SessionAllocatorTest {
 
         long session = allocator.allocateSession(firstOwnerKey, 0);
 
+        assertThat(session).isNotEqualTo(NO_RECORD);
         assertThat(SessionRecord.CONFIRMED_SEQUENCE.get(session))
                 .isEqualTo(SessionRecord.LAST_SEQUENCE.get(session))
                 .isGreaterThanOrEqualTo(lastSequence + Limits.SESSION_WINDOW_SIZE);

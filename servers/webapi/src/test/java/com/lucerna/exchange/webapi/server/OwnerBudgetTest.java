@@ -91,6 +91,9 @@ class OwnerBudgetTest {
         TestConnection.Response response = sendCall(connection, 200, "DELETE", "v1/order", "orderId=1");
 
         assertThat(response.body().get("status").asString()).isEqualTo("CANCELED");
+        fixture.runOnShard(() -> assertThat(fixture.reads.getDeferredCount())
+                .as("a second read follows only the timeout of the first")
+                .isOne());
     }
 
     private TestConnection openStream(int keyId) throws Exception {

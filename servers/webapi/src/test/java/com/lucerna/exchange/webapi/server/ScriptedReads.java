@@ -36,6 +36,11 @@ final class ScriptedReads implements LinkListener {
         deferredTemplateIds.add(templateId);
     }
 
+    /** Call it on the shard's thread. */
+    int getDeferredCount() {
+        return deferredReads.size();
+    }
+
     /** Answers the queued reads and defers no more. Call it on the shard's thread. */
     void resumeReads() {
         deferredTemplateIds.clear();
