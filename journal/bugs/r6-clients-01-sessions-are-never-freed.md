@@ -25,6 +25,8 @@ Commands on two machines with one key draw the same slot twice as often.
 
 **Tests.** `SessionLifeCycleTest`, `SessionAllocatorTest`, `SessionTest.endsASessionThatWasFreedBeforeItsRevalidation`.
 
+In the engine alone, 1,100 owners then logged in with 8,193 sessions each, and the table stayed at 8,388,607. That probe was adapted to disconnect each owner's sessions, because a connected one is never freed.
+
 **Rejected designs.** A floor of sequence numbers in each key's record is lost in a handoff to version 5 and back. A floor of connection numbers lets one login
 with a large number lock its key out. The lowest free slot for commands makes two machines with one key always collide.
 The first build needed 136 bytes for a record of 128, so a key's list of sessions is now linked in one direction.

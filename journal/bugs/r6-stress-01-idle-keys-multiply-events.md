@@ -13,6 +13,10 @@ Two streams of each account are free, and all others of an owner share one budge
 
 **Cost.** A firm with over two streams on one account gets 2,000 events a second for the further ones, where each key had two free streams.
 
+**Measured,** on 32 cores at a load of 70 to 105. With 200 idle keys the slowest cancel took 223 ms. With 900 binary `ACCOUNT` subscriptions, which have no new limit, it took 267 ms.
+With two streams on each of 200 keys the median was under 20 ms, but the first burst of events still delayed one cancel, by 0.9 s and 2.6 s in two runs.
+Thread dumps of the first run show about 0.3 s of CPU for that burst. It was not measured on idle cores.
+
 **Tests.** `OwnerBudgetTest.theKeysOfAnAccountShareOneSubscription`, `UserSubscribersTest.theKeysOfAnOwnerShareOneBudget`.
 
 **Rejected design.** One subscription for the streams of all keys would let a revoked key get events through another key's connection, after a change of leader.

@@ -13,4 +13,6 @@ A first version left keys that never log in unpaced, and let each connection ove
 
 **Cost.** An owner can send 2,000 bytes a second for each request of its rate limit, so 2 MB/s by default. A raised limit applies from the next web login of one of its keys.
 
+**Measured,** on 32 cores at a load of 70 to 90. The median cancel took 1,109 ms with 64 connections before, and 29 ms with 400 after. The slowest then took 1.1 s.
+
 **Test.** `InputGateTest`.
