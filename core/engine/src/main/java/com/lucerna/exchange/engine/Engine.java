@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /**
  * The exchange's deterministic state machine; {@link Engines} creates and restores one. Outputs and state depend only on
- * the genesis, the batches and the rules version of each batch.
+ * the genesis, the batches, the rules version of each batch and the {@link MarginWaivers}.
  *
  * <p>One thread at a time (the matching thread) may call the methods, except {@link #maintainMemory()}. The state is off
  * the heap, so every engine must be closed.
@@ -135,6 +135,9 @@ public interface Engine extends AutoCloseable {
 
     /** Reports each later issue and revocation of a key to {@code listener}, which affects neither state nor outputs. */
     default void setKeyListener(KeyListener listener) {}
+
+    /** Replaces {@link MarginWaivers#NONE}. It must precede the first batch. */
+    void setMarginWaivers(MarginWaivers waivers);
 
     /** Returns the highest id that an order has had, or 0 before the first. */
     long getLastOrderId();

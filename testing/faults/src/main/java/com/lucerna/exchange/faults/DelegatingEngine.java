@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.EngineTimes;
 import com.lucerna.exchange.engine.EpochSchedule;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.engine.OutputBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -96,6 +97,11 @@ public abstract class DelegatingEngine implements Engine {
     @Override
     public long getRestingOrderCount() {
         return delegate.getRestingOrderCount();
+    }
+
+    @Override
+    public void setMarginWaivers(MarginWaivers waivers) {
+        delegate.setMarginWaivers(waivers);
     }
 
     @Override

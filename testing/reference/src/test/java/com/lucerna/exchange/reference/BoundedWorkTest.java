@@ -163,6 +163,19 @@ final class BoundedWorkTest extends ScenarioSupport {
     }
 
     @Test
+    void eachAccountHasItsOwnBudgetAfterAnotherHasSpentOne() {
+        createAmpleTraders(A, B, C);
+        sendCommands(A, 520, _ -> createOrder(Side.SELL, 1, 100).encodeCommand());
+        List<EncodedMessage> orders = Collections.nCopies(5, encodeImmediate(TimeInForce.FOK, Side.BUY, 520, 100));
+        List<ResultDecoder> results = Output.selectMessages(
+                driver.executeInputs(driver.encodeNextRequests(B, orders), driver.encodeNextRequests(C, orders)),
+                ResultDecoder.class);
+        assertThat(results)
+                .extracting(ResultDecoder::workCount)
+                .containsExactly(512, 512, 512, 512, 16, 512, 512, 512, 512, 16);
+    }
+
+    @Test
     void batchHasABudgetForAllAccounts() {
         createAmpleTraders(A);
         List<Integer> takerIds = IntStream.range(10, 43).boxed().toList();

@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
 import com.lucerna.exchange.replication.snapshot.FrozenEpoch;
@@ -52,7 +53,7 @@ final class BackupBuilder {
                         || checkpoint.epoch() > registered.checkpoint().epoch())
                 .flatMap(checkpoint -> source.findCertificate(checkpoint.epoch()))
                 .orElse(registered);
-        RestoredEpoch start = source.loadStartState();
+        RestoredEpoch start = loadStartState(source, certificate);
         ClusterState state = start.cluster().copyState();
         DataLocation target = DataLocation.locateBackup(directory, state.getGeneration());
         writeSnapshot(start, state, source.openEntries(), certificate, target, () -> getAddress(state));
@@ -87,10 +88,17 @@ final class BackupBuilder {
     /** Computes the snapshot of {@code registered}, which is later than the start of {@code history}, by replay. */
     static void writeRegisteredSnapshot(
             RecordedHistory history, CheckpointCertificate registered, DataLocation target) {
-        RestoredEpoch start = history.loadStartState();
+        RestoredEpoch start = loadStartState(history, registered);
         EntryCursor entries = history.openEntries();
         writeSnapshot(
                 start, start.cluster().copyState(), entries, registered, target, () -> history.getAddress(entries));
+    }
+
+    private static RestoredEpoch loadStartState(ReplaySource source, @Nullable CheckpointCertificate target) {
+        MarginWaivers waivers = target == null ? MarginWaivers.NONE : Replayer.findWaivers(source, target.checkpoint());
+        RestoredEpoch start = source.loadStartState();
+        start.engine().setMarginWaivers(waivers);
+        return start;
     }
 
     /** Advances {@code state} to the checkpoint of {@code certificate}, unless that is null, and closes the engine. */

@@ -2,6 +2,8 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.MarginWaivers;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.WindowStatistics;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Slot;
@@ -19,8 +21,10 @@ import com.lucerna.exchange.replication.snapshot.StateEncoder;
 import com.lucerna.exchange.replication.state.ClusterChunk;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.MarginWaiverSearch;
 import com.lucerna.exchange.replication.state.StateMachine;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -36,7 +40,12 @@ final class Replayer {
     private final PrintWriter out;
     private final LogEntry executedEntry = new LogEntry();
     private final UnsafeBuffer exchangeReply = new UnsafeBuffer(new byte[Engine.MAX_REPLY_LENGTH]);
+    private final MarginWaiverSearch waiverSearch = new MarginWaiverSearch();
     private @Nullable String mismatch;
+    private long checkedPosition;
+    /** The last position through which the outputs are known to equal the recorded ones. */
+    private long matchedPosition;
+
     private long messageCount;
     private long digestDurationNs;
     private long verifiedEpoch;
@@ -88,12 +97,41 @@ final class Replayer {
         return this;
     }
 
-    /** Replays up to {@code lastPosition}. */
+    /**
+     * Replays up to {@code lastPosition}, and again after a mismatch that other {@link MarginWaivers} may explain. Only the first
+     * attempt, which has this build's own outputs, goes to {@code observer}.
+     */
     Report replayHistory(long lastPosition, Observer observer) {
+        Report report = runAttempt(lastPosition, observer);
+        while (mismatch != null && waiverSearch.reviseWaivers(matchedPosition, checkedPosition)) {
+            out.println("replaying with other margin waivers after a mismatch at position=" + checkedPosition);
+            report = runAttempt(lastPosition, (_, _, _, _) -> {});
+        }
+        return report;
+    }
+
+    /** Returns the waivers with which {@code source} reproduces {@code checkpoint}. Only a start before rules version 6 takes a replay. */
+    static MarginWaivers findWaivers(ReplaySource source, Checkpoint checkpoint) {
+        var replayer = new Replayer(
+                source,
+                epoch -> Optional.of(checkpoint).filter(_ -> epoch == checkpoint.epoch()),
+                new PrintWriter(Writer.nullWriter()));
+        if (source.findStartCheckpoint().orElse(checkpoint).rulesVersion() <= RulesVersion.V5) {
+            replayer.replayHistory(checkpoint.inputPosition(), (_, _, _, _) -> {});
+        }
+        return replayer.waiverSearch.startAttempt();
+    }
+
+    private Report runAttempt(long lastPosition, Observer observer) {
         if (threadCount > 1) {
             Thread.ofPlatform().name("warm-up").daemon().start(Engines::warmUpWindows);
         }
         RestoredEpoch start = history.loadStartState();
+        start.engine().setMarginWaivers(waiverSearch.startAttempt());
+        checkedPosition = start.cluster().copyState().getPosition();
+        matchedPosition = checkedPosition;
+        messageCount = 0;
+        digestDurationNs = 0;
         var machine = new StateMachine(start.cluster().copyState(), start.engine());
         try (var pipeline = new ReplayPipeline(
                         machine, start.cluster().getOutputHash(), threadCount, slot -> checkSlot(slot, observer));
@@ -146,8 +184,11 @@ final class Replayer {
         LogEntry entry = executedEntry.wrap(slot.getInput(), 0, slot.inputLength);
         observer.observeEntry(entry, output.byteArray(), output.wrapAdjustment(), output.capacity());
         messageCount += RequestCounter.countRequests(entry);
-        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
-                && entry.getExpectedHashPrefix() != slot.getHashPrefix()) {
+        checkedPosition = entry.getPosition();
+        if (entry.getExpectedHashPrefix() == slot.getHashPrefix()) {
+            matchedPosition = checkedPosition;
+        }
+        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH && matchedPosition != checkedPosition) {
             mismatch = "the output hash at position=" + entry.getPosition()
                     + " differs from the one that the previous cluster verified";
         } else if (slot.frozenEngine != null && slot.frozenCluster != null) {
@@ -186,6 +227,7 @@ final class Replayer {
                     + "\n  actual   " + actual;
         }
         if (expected.isPresent()) {
+            matchedPosition = actual.inputPosition();
             verifiedEpoch = actual.epoch();
             verifiedCount++;
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.EpochSchedule;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.KeyListener;
+import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
@@ -168,6 +169,11 @@ final class TradingEngine implements Engine {
     @Override
     public void setKeyListener(KeyListener listener) {
         batchExecutor.setKeyListener(listener);
+    }
+
+    @Override
+    public void setMarginWaivers(MarginWaivers waivers) {
+        state.marginSums.waivers = waivers;
     }
 
     @Override

@@ -61,7 +61,7 @@ public final class InvariantChecker {
             auditor.addRecord(Section.ACCOUNT, accounts.getAccount(accountId));
             checkAccount(accountId);
             checkMarginBounds(accountId);
-            checkEnvelopeBounds(accountId);
+            checkReusedSums(accountId);
             checkMarginSettings(accountId);
         }
         checkEqual("changedIsolatedId", 0, state.marginSettings.changedIds.findIdFrom(0), IdSet.NO_ID);
@@ -325,12 +325,16 @@ public final class InvariantChecker {
         }
     }
 
-    /** A bound is kept while marks move within their envelopes and orders use the reserved lots, so it must already cover both. */
-    private void checkEnvelopeBounds(int accountId) {
+    /**
+     * A bound is kept while marks move within their envelopes and orders use the reserved lots, so it must already cover both. An
+     * exact sum is later moved from the marks of its version, so it must hold at those.
+     */
+    private void checkReusedSums(int accountId) {
         long account = accounts.getAccount(accountId);
-        if (MarginSums.isExact(account) || !state.marginSums.isCurrent(account)) {
+        if (!state.marginSums.isUsable(account)) {
             return;
         }
+        boolean isExact = MarginSums.isExact(account);
         long minValue = 0;
         long maxMaintenanceMargin = 0;
         long reservedMargin = 0;
@@ -338,27 +342,25 @@ public final class InvariantChecker {
             long position = accounts.getPositionAt(positionIndexes[i]);
             Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
             int lots = PositionRecord.LOTS.get(position);
-            minValue += market.getNotional(lots, lots > 0 ? market.getMinMarkTicks() : market.getMaxMarkTicks())
+            int maxTicks = isExact ? state.marginSums.findMarkTicks(account, market) : market.getMaxMarkTicks();
+            minValue += market.getNotional(lots, lots > 0 && !isExact ? market.getMinMarkTicks() : maxTicks)
                     - PositionRecord.COST.get(position)
                     - market.computeFundingPayment(position);
-            maxMaintenanceMargin += market.computeMaintenanceMargin(lots, market.getMaxMarkTicks());
+            maxMaintenanceMargin += market.computeMaintenanceMargin(lots, maxTicks);
             reservedMargin = Math.min(
                     reservedMargin
                             + state.marginSettings.computeInitialMargin(
-                                    position,
-                                    market,
-                                    PositionRecord.RESERVED_LOTS.get(position),
-                                    market.getMaxMarkTicks()),
+                                    position, market, PositionRecord.RESERVED_LOTS.get(position), maxTicks),
                     EngineLimits.MAX_INITIAL_MARGIN);
         }
-        checkAtMost("minPositionValue", accountId, AccountRecord.MIN_POSITION_VALUE.get(account), minValue);
-        checkAtMost(
+        checkBound("minPositionValue", accountId, AccountRecord.MIN_POSITION_VALUE.get(account), minValue);
+        checkBound(
                 "maxMaintenanceMargin",
                 accountId,
                 maxMaintenanceMargin,
                 AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
         if (MarginSums.hasInitialMargin(account)) {
-            checkAtMost("reservedMargin", accountId, reservedMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
+            checkBound("reservedMargin", accountId, reservedMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
         }
     }
 

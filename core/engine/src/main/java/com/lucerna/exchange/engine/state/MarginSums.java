@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 
 /**
@@ -13,6 +14,8 @@ public final class MarginSums {
     private static final int IS_EXACT = 1;
     private static final int HAS_INITIAL_MARGIN = 2;
     private static final int FLAG_COUNT = 2;
+
+    public MarginWaivers waivers = MarginWaivers.NONE;
 
     private final AccountState accounts;
     private final MarginSettings settings;
@@ -42,6 +45,21 @@ public final class MarginSums {
     /** Returns whether the sums hold at the present marks. Other sums have no meaning. */
     public boolean isCurrent(long account) {
         return getVersion(account) == (isExact(account) ? changes.getVersion() : markets.getEnvelopeVersion());
+    }
+
+    /** For tests: returns whether the sums are current, or are exact and can still follow the marks' changes. */
+    public boolean isUsable(long account) {
+        return isCurrent(account) || (isExact(account) && changes.hasChangesFrom(getVersion(account)));
+    }
+
+    /** For tests: returns the mark that usable exact sums have for a market. */
+    public int findMarkTicks(long account, Market market) {
+        for (long number = getVersion(account); number < changes.getVersion(); number++) {
+            if (changes.getMarketId(number) == market.id) {
+                return changes.getOldMarkTicks(number);
+            }
+        }
+        return market.getMarkTicks();
     }
 
     /** Makes the sums current, in either mode. */

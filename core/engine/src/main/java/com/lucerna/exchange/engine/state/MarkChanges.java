@@ -14,6 +14,10 @@ final class MarkChanges {
         return version;
     }
 
+    boolean hasChangesFrom(long firstVersion) {
+        return version - firstVersion < CAPACITY;
+    }
+
     void addChange(int marketId, int oldMarkTicks, int newMarkTicks) {
         int index = getIndex(version++);
         marketIds[index] = marketId;

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.replication.state.MarginWaiverSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +73,7 @@ public final class HistoryIndexer implements Agent {
     private final NanoClock clock;
     private final AtomicLong awaitedPosition = new AtomicLong();
     private final AtomicLong executingPosition = new AtomicLong(EngineStallDetector.IDLE);
+    private MarginWaiverSearch waiverSearch = new MarginWaiverSearch();
     private Runnable progressListener = () -> {};
     private OutputBatch batch = new OutputBatch(0);
     private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(0);
@@ -167,6 +169,7 @@ public final class HistoryIndexer implements Agent {
             if (truncationCount != log.getTruncationCount()) {
                 endRun();
                 truncationCount = log.getTruncationCount();
+                waiverSearch = new MarginWaiverSearch();
                 minStartPosition = 0;
                 retryTimeNs = clock.nanoTime();
             }
@@ -179,6 +182,15 @@ public final class HistoryIndexer implements Agent {
             }
             return run == null ? 0 : executeEntries(run);
         } catch (RuntimeException e) {
+            if (e instanceof OutputMismatchException
+                    && run != null
+                    && waiverSearch.reviseWaivers(
+                            run.replay.getMatchedPosition(),
+                            run.replay.getState().getPosition())) {
+                LOGGER.info("replaying with other margin waivers, because {}", e.getMessage());
+                endRun();
+                return 1;
+            }
             LOGGER.error("cannot index the history after position={}", indexed.position(), e);
             alarm = "The history cannot be indexed: " + e.getMessage();
             if (e instanceof DamagedArchiveException && run != null) {
@@ -225,7 +237,9 @@ public final class HistoryIndexer implements Agent {
             log.clearTruncatedPosition(truncationCount);
         }
         IndexProgress progress = readProgress();
-        loadStartState(progress.position()).ifPresent(start -> run = new Run(new ArchiveReplay(log, start), progress));
+        loadStartState(progress.position())
+                .ifPresent(
+                        start -> run = new Run(new ArchiveReplay(log, start, waiverSearch.startAttempt()), progress));
     }
 
     /** Returns whether the index has passed the given state, and no gap contains that. Any thread may call it. */

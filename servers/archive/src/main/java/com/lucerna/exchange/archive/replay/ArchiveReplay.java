@@ -3,6 +3,7 @@ package com.lucerna.exchange.archive.replay;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogCursor;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.BacklogPrefetcher;
@@ -22,11 +23,15 @@ public final class ArchiveReplay implements AutoCloseable {
     private final BacklogPrefetcher prefetcher = new BacklogPrefetcher();
     private final IntFunction<@Nullable LogEntry> entryByDistance;
 
+    private long matchedPosition;
+
     /** Takes ownership of {@code start}'s engine. */
-    public ArchiveReplay(ArchivedLog log, RestoredEpoch start) {
+    public ArchiveReplay(ArchivedLog log, RestoredEpoch start, MarginWaivers waivers) {
+        start.engine().setMarginWaivers(waivers);
         machine = new StateMachine(start.cluster().copyState(), start.engine());
         chain = new OutputChain(start.cluster().getOutputHash());
         cursor = new LogCursor(log);
+        matchedPosition = getState().getPosition();
         entryByDistance = distance -> cursor.peekEntry(getState().getPosition() + 1 + distance);
     }
 
@@ -48,11 +53,18 @@ public final class ArchiveReplay implements AutoCloseable {
                     "the entry at position=" + position + " does not continue the state " + getState());
         }
         chain.appendOutputs(position, getState().getTimeMs(), outputs.getArray(), offset, outputs.getLength() - offset);
-        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
-                && entry.getExpectedHashPrefix() != chain.getHashPrefix()) {
-            throw new OutputMismatchException(position);
+        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH) {
+            if (entry.getExpectedHashPrefix() != chain.getHashPrefix()) {
+                throw new OutputMismatchException(position);
+            }
+            matchedPosition = position;
         }
         return entry;
+    }
+
+    /** Returns the last position through which the outputs are known to equal the verified ones. */
+    public long getMatchedPosition() {
+        return matchedPosition;
     }
 
     public ClusterState getState() {

@@ -26,6 +26,7 @@ public final class OutputHasher {
     /** False while a snapshot of the source cluster is ahead of this cluster's log: hashes then fit no log index. */
     private boolean isAlignedWithLog;
 
+    private long matchedPosition;
     private @Nullable Divergence divergence;
 
     OutputHasher(
@@ -59,6 +60,7 @@ public final class OutputHasher {
 
     void stopHashing() {
         firstCurrentSlot = Long.MAX_VALUE;
+        matchedPosition = 0;
         history.clear();
         divergence = null;
     }
@@ -105,6 +107,7 @@ public final class OutputHasher {
                                 .formatted(slot.index, slot.position, slot.getHashPrefix(), expectedPrefix));
                 return;
             }
+            matchedPosition = expectedPrefix == LogEntry.NO_EXPECTED_HASH ? matchedPosition : slot.position;
         }
         divergence = isAlignedWithLog ? replayChecker.findDivergence(slot, history) : null;
         if (divergence != null) {
@@ -133,6 +136,11 @@ public final class OutputHasher {
     /** Stops hashing, and thereby verification, until the state is restored. */
     void reportDivergence(Divergence found) {
         divergence = divergence == null ? found : divergence;
+    }
+
+    /** Returns the last position through which the outputs are known to equal verified ones. */
+    long getMatchedPosition() {
+        return Math.max(matchedPosition, progress.getVerifiedPosition());
     }
 
     @Nullable

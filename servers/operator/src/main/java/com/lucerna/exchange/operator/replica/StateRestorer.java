@@ -11,6 +11,7 @@ import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.ClusterChunk;
 import com.lucerna.exchange.replication.state.ClusterState;
+import com.lucerna.exchange.replication.state.MarginWaiverSearch;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,7 @@ public final class StateRestorer {
     private final SnapshotService snapshots;
     private final Supplier<Engine> genesisFactory;
     private final UnaryOperator<Engine> engineDecorator;
+    private final MarginWaiverSearch waiverSearch = new MarginWaiverSearch();
     private @Nullable CompletableFuture<Optional<RestoredEpoch>> restore;
     private RestoreRequest request = new RestoreRequest(0, 0);
     /** Set from a callback in which the state must not change. */
@@ -210,7 +212,11 @@ public final class StateRestorer {
                     progress.getVerifiedPosition(), "the state digest of epoch=" + outvotedEpoch + " has no majority"));
         }
         Divergence divergence = hasher.getDivergence();
-        if (divergence != null) {
+        if (divergence != null
+                && divergence.isOutvoted()
+                && waiverSearch.reviseWaivers(hasher.getMatchedPosition(), divergence.position())) {
+            requestRestore(0, "other margin waivers may reproduce the outputs: " + divergence.description());
+        } else if (divergence != null) {
             healDivergence(divergence, nowNs);
         } else if (replica.getRequiredPosition() > 0) {
             requestLaterState(replica.getRequiredPosition(), "the imported log starts after the state");
@@ -254,6 +260,7 @@ public final class StateRestorer {
         if (address.generation() == spec.getGeneration() && address.index() > 0) {
             raft.onSnapshotInstalled(address.index(), address.term());
         }
+        restored.engine().setMarginWaivers(waiverSearch.startAttempt());
         replica.loadState(
                 new RestoredEpoch(address, restored.cluster(), engineDecorator.apply(restored.engine())),
                 log.getBaseIndex());

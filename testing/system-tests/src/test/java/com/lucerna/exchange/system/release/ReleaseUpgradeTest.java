@@ -3,6 +3,7 @@ package com.lucerna.exchange.system.release;
 import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static com.lucerna.exchange.system.release.Build.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.lucerna.exchange.client.DeploymentClients;
@@ -291,6 +292,61 @@ final class ReleaseUpgradeTest {
                 .contains("runs rulesVersion=" + version.rulesVersion);
         waitForCheckpoint();
         checkDataWithReleasedCommands();
+    }
+
+    /** Each replay in this test meets two orders that the release accepted without their margin, between two that it rejected. */
+    @Test
+    void keepsTheFillsThatAStaleMarginCacheAllowed() {
+        assumeThat(version).as("only it has that cache").isEqualTo(Release.FOURTH);
+        runReleasedCommands("cluster up", "admin set-epoch-length 3600");
+        runReleasedCommands(
+                "order place ETHUSDT sell 900 100 --key 6",
+                "withdraw 90000 --key 8",
+                "margin set-mode BTCUSDT isolated --key 8");
+        assertRejectedForMargin("order place ETHUSDT buy 1000 102 --key 8");
+        runReleasedCommands(
+                "price ETHUSDT 100.01 --key 2",
+                "admin set-market ETHUSDT taker_fee_ppm=400",
+                "order place ETHUSDT buy 800 98 --key 8",
+                "order cancel-all --key 8",
+                "margin set-mode ETHUSDT isolated --key 8",
+                "margin set-leverage ETHUSDT 1 --key 8",
+                "margin set-mode ETHUSDT cross --key 8",
+                "order place ETHUSDT buy 300 100 --key 8",
+                "order place ETHUSDT buy 200 100 --key 8");
+        assertRejectedForMargin("order place ETHUSDT buy 400 100 --key 8");
+        String expectedAccount = release.runCommand(directory, "account --key 8");
+        assertThat(expectedAccount).containsPattern("ETHUSDT +500.000");
+        release.runCommand(directory, "cluster down");
+
+        CURRENT.runCommands(directory, "cluster up", "upgrade start");
+        assertThat(release.runCommand(directory, "account --key 8")).isEqualTo(expectedAccount);
+        Waits.waitUntil(
+                "the new cluster has replayed the log",
+                TIMEOUT,
+                () -> CURRENT.runCommand(directory, "upgrade status").contains("AWAITING_DIGEST"));
+        Path backup = directory.resolve("backup");
+        CURRENT.runCommand(directory, "admin set-epoch-length 2");
+        waitForCheckpoint();
+        CURRENT.runCommands(directory, "backup operator-1-0 " + backup, "upgrade run --timeout-s 180");
+        assertThat(readRulesVersion()).isEqualTo(RulesVersion.CURRENT);
+        assertThat(release.runCommand(directory, "account --key 8")).isEqualTo(expectedAccount);
+        CURRENT.runCommands(directory, "replay " + backup, "replay archive-0 --from-epoch 0");
+
+        var cluster = new LocalCluster(Deployment.load(directory), true);
+        cluster.stopNodes(List.of(Node.ofArchive(0)));
+        Path archiveDirectory = cluster.getDeployment().getDataDirectory("archive-0");
+        Build.runProcess(List.of(
+                "rm",
+                "-rf",
+                archiveDirectory.resolve("index").toString(),
+                archiveDirectory.resolve("index-checkpoints").toString()));
+        CURRENT.runCommand(directory, "cluster up");
+        assertThat(CURRENT.runCommand(directory, "history fills --key 8")).contains(",300.000,", ",200.000,");
+    }
+
+    private static void assertRejectedForMargin(String command) {
+        assertThatThrownBy(() -> release.runCommand(directory, command)).hasMessageContaining("INSUFFICIENT_MARGIN");
     }
 
     private void checkDataWithReleasedCommands() {

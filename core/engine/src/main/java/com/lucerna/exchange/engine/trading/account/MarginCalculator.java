@@ -2,11 +2,13 @@ package com.lucerna.exchange.engine.trading.account;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.MarginSums;
@@ -126,7 +128,14 @@ public final class MarginCalculator {
                 return true;
             }
         }
-        return coversExactMargin(account, position, market, oldLots, newLots);
+        return coversExactMargin(account, position, market, oldLots, newLots) || isWaived(account, market, newLots);
+    }
+
+    private boolean isWaived(long account, Market market, long exposureLots) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        return state.getRulesVersion() == RulesVersion.V5
+                && state.marginSettings.hasIsolatedAccounts(accountId)
+                && sums.waivers.isWaived(GlobalRecord.POSITION.get(state.global), accountId, market.id, exposureLots);
     }
 
     private boolean coversExactMargin(long account, long position, Market market, long oldLots, long newLots) {

@@ -1,0 +1,121 @@
+package com.lucerna.exchange.replication.state;
+
+import com.lucerna.exchange.engine.MarginWaivers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds the {@link MarginWaivers} with which a log of rules version 5 reproduces its recorded hashes. Each attempt is a replay
+ * from a snapshot, and the hash that refuted one attempt also checks the next. Not thread-safe, but an engine on another thread
+ * may use the result of {@link #startAttempt}.
+ */
+public final class MarginWaiverSearch {
+    static final int MAX_ATTEMPT_COUNT = 64;
+    private static final int MAX_RECORDED_CHECK_COUNT = 1 << 16;
+
+    private record Check(long position, int accountId, int marketId, long exposureLots) {}
+
+    /** Records the latest failed checks of one engine, the waived ones included. */
+    private static final class Attempt implements MarginWaivers {
+        private final Set<Check> waivedChecks;
+        private final Deque<Check> failedChecks = new ArrayDeque<>();
+
+        Attempt(List<Check> waivedChecks) {
+            this.waivedChecks = Set.copyOf(waivedChecks);
+        }
+
+        @Override
+        public synchronized boolean isWaived(long position, int accountId, int marketId, long exposureLots) {
+            if (failedChecks.size() == MAX_RECORDED_CHECK_COUNT) {
+                failedChecks.removeFirst();
+            }
+            failedChecks.addLast(new Check(position, accountId, marketId, exposureLots));
+            return waivedChecks.contains(failedChecks.getLast());
+        }
+
+        /** Returns the checks in the range that follow its last waived one. */
+        synchronized List<Check> listCandidates(long matchedPosition, long mismatchPosition) {
+            return failedChecks.reversed().stream()
+                    .filter(check -> check.position > matchedPosition && check.position <= mismatchPosition)
+                    .sorted(Comparator.comparingLong(Check::position).reversed())
+                    .takeWhile(check -> !waivedChecks.contains(check))
+                    .toList()
+                    .reversed();
+        }
+    }
+
+    /** The waivers that hashes have confirmed, all at or before {@link #confirmedPosition}. */
+    private List<Check> confirmedChecks = List.of();
+
+    private long confirmedPosition = -1;
+    private List<Check> hypothesis = List.of();
+    private final Deque<List<Check>> pendingHypotheses = new ArrayDeque<>();
+    private int attemptCount;
+    private Attempt attempt = new Attempt(List.of());
+
+    /** Returns the waivers for a newly loaded engine. */
+    public MarginWaivers startAttempt() {
+        attempt = new Attempt(listWaivedChecks());
+        return attempt;
+    }
+
+    /**
+     * Selects other waivers after the outputs of the last attempt were right through {@code matchedPosition}, and wrong at
+     * {@code mismatchPosition}. Returns false if none remain to be tried, so that the difference has another cause.
+     */
+    public boolean reviseWaivers(long matchedPosition, long mismatchPosition) {
+        if (matchedPosition != confirmedPosition) {
+            List<Check> waivedChecks = listWaivedChecks();
+            confirmedChecks = waivedChecks.stream()
+                    .filter(check -> check.position <= matchedPosition)
+                    .toList();
+            confirmedPosition = matchedPosition;
+            hypothesis = List.of();
+            pendingHypotheses.clear();
+            attemptCount = 0;
+            if (confirmedChecks.size() < waivedChecks.size()) {
+                return true;
+            }
+        }
+        if (attemptCount < MAX_ATTEMPT_COUNT) {
+            addHypotheses(attempt.listCandidates(matchedPosition, mismatchPosition));
+        }
+        if (attemptCount == MAX_ATTEMPT_COUNT || pendingHypotheses.isEmpty()) {
+            attemptCount = MAX_ATTEMPT_COUNT;
+            hypothesis = List.of();
+            return false;
+        }
+        attemptCount++;
+        hypothesis = pendingHypotheses.removeFirst();
+        return true;
+    }
+
+    /** A stale cache passed consecutive checks of one account, so the next check of the last waived account is tried first. */
+    private void addHypotheses(List<Check> candidates) {
+        List<Check> remaining = new ArrayList<>(candidates);
+        candidates.stream()
+                .filter(check -> !hypothesis.isEmpty() && check.accountId == hypothesis.getLast().accountId)
+                .findFirst()
+                .ifPresent(check -> {
+                    remaining.remove(check);
+                    pendingHypotheses.addFirst(extendHypothesis(check));
+                });
+        remaining.stream()
+                .distinct()
+                .limit(MAX_ATTEMPT_COUNT)
+                .forEach(check -> pendingHypotheses.addLast(extendHypothesis(check)));
+    }
+
+    private List<Check> extendHypothesis(Check check) {
+        return Stream.concat(hypothesis.stream(), Stream.of(check)).toList();
+    }
+
+    private List<Check> listWaivedChecks() {
+        return Stream.concat(confirmedChecks.stream(), hypothesis.stream()).toList();
+    }
+}

@@ -1,0 +1,69 @@
+package com.lucerna.exchange.replication.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.MarginWaivers;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each position of these logs has one failed check, of the account {@code position % ACCOUNT_COUNT}. */
+final class MarginWaiverSearchTest {
+    private static final int ACCOUNT_COUNT = 3;
+
+    private final MarginWaiverSearch search = new MarginWaiverSearch();
+
+    @Test
+    void findsARunOfOneAccountFromOneHashAtTheEnd() {
+        Set<Integer> expectedPositions = Set.of(5, 8, 11, 14);
+        while (!replayLog(15).equals(expectedPositions)) {
+            assertThat(search.reviseWaivers(0, 15)).isTrue();
+        }
+    }
+
+    @Test
+    void needsOneReplayForEachWaiverIfEveryEntryHasAHash() {
+        List<Integer> expectedPositions =
+                IntStream.rangeClosed(1, 100).map(index -> 7 * index).boxed().toList();
+        for (int position : expectedPositions) {
+            assertThat(replayLog(1_000))
+                    .containsExactlyInAnyOrderElementsOf(
+                            expectedPositions.subList(0, expectedPositions.indexOf(position)));
+            assertThat(search.reviseWaivers(position - 1, position)).isTrue();
+        }
+        assertThat(replayLog(1_000)).containsExactlyInAnyOrderElementsOf(expectedPositions);
+    }
+
+    @Test
+    void endsWithoutAWaiverIfTheDifferenceHasAnotherCause() {
+        int attemptCount = 0;
+        do {
+            assertThat(replayLog(1_000)).allMatch(position -> position > 10 && position <= 500);
+        } while (search.reviseWaivers(10, 500) && ++attemptCount <= MarginWaiverSearch.MAX_ATTEMPT_COUNT);
+
+        assertThat(attemptCount).isEqualTo(MarginWaiverSearch.MAX_ATTEMPT_COUNT);
+        assertThat(replayLog(1_000)).isEmpty();
+        assertThat(search.reviseWaivers(10, 500)).isFalse();
+    }
+
+    @Test
+    void dropsAWaiverThatAnEarlierMismatchRefutes() {
+        replayLog(20);
+        assertThat(search.reviseWaivers(9, 10)).isTrue();
+        assertThat(replayLog(20)).containsExactly(10);
+
+        assertThat(search.reviseWaivers(0, 20)).isTrue();
+        assertThat(replayLog(20)).isEmpty();
+    }
+
+    /** Returns the waived positions. */
+    private Set<Integer> replayLog(int lastPosition) {
+        MarginWaivers waivers = search.startAttempt();
+        return IntStream.rangeClosed(1, lastPosition)
+                .filter(position -> waivers.isWaived(position, position % ACCOUNT_COUNT, 1, 100))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+}
