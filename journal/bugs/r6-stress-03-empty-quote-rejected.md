@@ -35,3 +35,5 @@ By calculation, one batch can now remove about 360,000 quotes, and take 131,072 
 ## Test
 
 The seeded `SharedBudgetTest.reducingCommandsDoNotDependOnOtherAccounts` compares a trader's results with and without other accounts that spend both budgets. It failed before the fix.
+
+The tester's script called its set-up failed unless the last of 12 attempts had both frames in one batch. A copy accepts any such attempt, and still fails on any rejection.

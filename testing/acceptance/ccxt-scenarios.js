@@ -262,7 +262,7 @@ test("reports no success and no missing order for cancels without a majority", a
 test("an owner funds two sub-accounts, blocks one, and pays the rates of its fee tier", async () => {
   firm = await Firm.createFirm(deployment, connectClient);
   await firm.checkFeeTierChange();
-  const riskClient = createClient(await firm.changeLimitWithoutReadScope(), 0);
+  const riskClient = await connectClient(await firm.changeLimitWithoutReadScope(), 0);
   await assert.rejects(riskClient.sapiGetSubAccountList(), /-2015/);
   await firm.blockRunningBot();
   await firm.checkState();
