@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** None. A record that an earlier release left after a rejection must be deleted by hand.
 
-**Test.** `AdministratorCommandTest.restoreAppliesARecordedRevocationAsTheEngineDid`.
+**Test.** `RecordedRevocationTest`.

@@ -13,3 +13,4 @@ State: fixed.
 **Cost.** Such an exchange can return to earlier rules, but not to b9a7f895 or an earlier release.
 
 **Test.** `LayoutCheckTest.releaseWithoutAManifestCannotFollowTheRemovalOfAGateway`.
+The tester's script started at rules version 5; its adapted copy goes back from version 6 first, and accepts only this refusal.

@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** None.
 
-**Test.** `AdministratorCommandTest.restoreAppliesARecordedRevocationAsTheEngineDid`.
+**Test.** `RecordedRevocationTest`.

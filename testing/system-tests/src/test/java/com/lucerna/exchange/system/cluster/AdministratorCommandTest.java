@@ -205,45 +205,6 @@ final class AdministratorCommandTest {
     }
 
     @Test
-    void restoreAppliesARecordedRevocationAsTheEngineDid() {
-        int managerKeyId = 50;
-        exchange.start()
-                .administer(new AdminCommands()
-                        .setAccount(managerKeyId, 0, 0)
-                        .issueKey(managerKeyId, managerKeyId, Set.of(Scope.READ, Scope.TRADE, Scope.MANAGE)));
-        int createdKeyId = createKey("--key", managerKeyId);
-        Path ownerKey = directory.resolve("owner.pem");
-        runCommand("api-key", "generate", ownerKey);
-        runCommand("wallet", "--private-key", ownerKey, "--fund", 100);
-        runCommand("deposit", "--private-key", ownerKey, "--amount", 60);
-        int protectedKeyId = createKey("--private-key", ownerKey);
-        Path backup = createBackup();
-        cluster.killNode(Node.REGISTRY);
-        revokeKeyByCommand(managerKeyId);
-        assertThat(CommandRun.runCommand(deployment.directory(), "admin", "revoke-key", protectedKeyId)
-                        .exitCode())
-                .isEqualTo(3);
-        cluster.close();
-        wipeAllLogs();
-        cluster.startNode(Node.REGISTRY);
-        cluster.waitUntilReady(List.of(Node.REGISTRY));
-
-        runCommand("restore", backup, "--accept-loss");
-
-        assertThat(ExchangeHistory.loadHistory(deployment).parseRevokedKeyIds())
-                .containsExactlyInAnyOrder(managerKeyId, createdKeyId);
-    }
-
-    private int createKey(String option, Object value) {
-        return Integer.parseInt(
-                runCommand("api-key", "create", "owner", option, value).replaceFirst("(?s).*? key=([0-9]+).*", "$1"));
-    }
-
-    private String runCommand(Object... arguments) {
-        return CommandRun.runCommand(deployment.directory(), arguments).expectSuccess();
-    }
-
-    @Test
     @ExpectedFailure(bug = "kb27", message = "the refusal of a key that was revoked during a registry outage")
     void keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog() {
         checkRevocationDuringARegistryOutage(this::revokeKeyBySdk, this::wipeAllLogs);
