@@ -19,4 +19,7 @@ and a gateway shard at `max_connections` refused every login.
 **Cost.** A replaced key logs in again at its next call. With `max_sessions` owners streaming, a further owner's command closes one stream.
 1,024 owners with 32 connections each still fill a shard.
 
+**Failed attempt.** The first fix replaced a session before the newcomer's login, and counted all pending logins as one owner's. A model tester showed that simultaneous
+cancels then replaced each other and got -2015. Now a key replaces another once it has logged in, and logins and calls in flight may exceed the limit by 1,000.
+
 **Tests.** `OwnerBudgetTest`, `AccountBudgetTest.aLoginAtAFullShardReplacesAConnectionOfTheOwnerThatHasTheMost`, `AnonymousCallLimiterTest.grantsEachSourceItsGuaranteeBeyondTheLimit`.

@@ -17,14 +17,22 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.EpochClock;
 
 /**
- * Keeps a session for each API key in use. At the limit a new key replaces another, preferably an idle one, of the owner that has the
- * most. The sessions that have not logged in count as those of one owner.
+ * Keeps a session for each API key in use. Beyond the limit a key that has logged in replaces another, preferably an idle one, of the
+ * owner that has the most. Logins and calls in flight may exceed the limit for a while, so that they do not replace each other.
  */
 public final class AccountSessions {
     private static final long IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(5);
 
     /** Each login is a log entry, so the calls with a revoked key share its failure for this long. */
     private static final long MIN_LOGIN_INTERVAL_MS = 1_000;
+
+    /** From this many sessions beyond the limit, even a login or a call in flight is replaced. */
+    private static final int MAX_EXCESS_SESSION_COUNT = 1_000;
+
+    /** The calls in flight of an owner with at most this many sessions are replaced only then. */
+    private static final int RESERVED_SESSIONS_PER_OWNER = 32;
+
+    private static final String REPLACEMENT_REASON = "the gateway needs this session for another API key";
 
     private final Int2ObjectHashMap<WebAccount> accountsByKeyId = new Int2ObjectHashMap<>();
     private final MarketCatalog catalog;
@@ -106,7 +114,7 @@ public final class AccountSessions {
     private WebAccount openAccount(ApiKey key, boolean isCommand) {
         WebAccount account = accountsByKeyId.get(key.keyId());
         if (account == null && accountsByKeyId.size() >= maxSessions) {
-            closeAccount(selectEviction(isCommand), "the gateway needs this session for another API key");
+            admitExcessKey(isCommand);
         }
         long nowMs = clock.time();
         if (account == null
@@ -114,26 +122,63 @@ public final class AccountSessions {
             account = accountFactory.apply(key);
             account.createTimeMs = nowMs;
             accountsByKeyId.put(key.keyId(), account);
+            var _ = account.session.getFirstLogin().thenRun(this::closeExcessAccounts);
         }
         account.lastUseMs = nowMs;
         return account;
     }
 
     /** Only a command replaces an owner's only session in use. Otherwise streams that reconnect would replace each other. */
-    private WebAccount selectEviction(boolean isCommand) {
-        var countsByOwnerId = new Int2IntCounterMap(0);
-        accountsByKeyId.values().forEach(account -> countsByOwnerId.incrementAndGet(account.getOwnerId()));
-        WebAccount evicted = Collections.min(
-                accountsByKeyId.values(),
-                Comparator.comparing(AccountSessions::isInUse)
-                        .thenComparingInt(account -> -countsByOwnerId.get(account.getOwnerId()))
-                        .thenComparing(WebAccount::isBusy)
-                        .thenComparingLong(account -> account.lastUseMs));
-        if (!isCommand && isInUse(evicted) && countsByOwnerId.get(evicted.getOwnerId()) == 1) {
+    private void admitExcessKey(boolean isCommand) {
+        Int2IntCounterMap countsByOwnerId = countSessionsByOwner();
+        if (!isCommand
+                && accountsByKeyId.values().stream()
+                        .allMatch(account -> isInUse(account)
+                                && (isLoggingIn(account) || countsByOwnerId.get(account.getOwnerId()) == 1))) {
             throw new ApiException(
                     ApiException.REFUSED, "This gateway serves max_sessions=" + maxSessions + " owners already.");
         }
-        return evicted;
+        if (accountsByKeyId.size() >= maxSessions + MAX_EXCESS_SESSION_COUNT) {
+            closeAccount(
+                    Collections.min(accountsByKeyId.values(), createEvictionOrder(countsByOwnerId)),
+                    REPLACEMENT_REASON);
+        }
+    }
+
+    private void closeExcessAccounts() {
+        if (accountsByKeyId.size() <= maxSessions) {
+            return;
+        }
+        Int2IntCounterMap countsByOwnerId = countSessionsByOwner();
+        List<WebAccount> settledAccounts = accountsByKeyId.values().stream()
+                .filter(account -> !isLoggingIn(account))
+                .toList();
+        settledAccounts.stream()
+                .filter(account -> account.isClosed()
+                        || !account.isBusy()
+                        || countsByOwnerId.get(account.getOwnerId()) > RESERVED_SESSIONS_PER_OWNER)
+                .sorted(createEvictionOrder(countsByOwnerId))
+                .limit(Math.max(0, settledAccounts.size() - maxSessions))
+                .toList()
+                .forEach(account -> closeAccount(account, REPLACEMENT_REASON));
+    }
+
+    /** The sessions that are not logged in count as those of owner 0. */
+    private Int2IntCounterMap countSessionsByOwner() {
+        var countsByOwnerId = new Int2IntCounterMap(0);
+        accountsByKeyId.values().forEach(account -> countsByOwnerId.incrementAndGet(account.getOwnerId()));
+        return countsByOwnerId;
+    }
+
+    private static Comparator<WebAccount> createEvictionOrder(Int2IntCounterMap countsByOwnerId) {
+        return Comparator.comparing(AccountSessions::isInUse)
+                .thenComparingInt(account -> -countsByOwnerId.get(account.getOwnerId()))
+                .thenComparing(WebAccount::isBusy)
+                .thenComparingLong(account -> account.lastUseMs);
+    }
+
+    private static boolean isLoggingIn(WebAccount account) {
+        return !account.isClosed() && !account.session.getSession().hasLoggedIn();
     }
 
     private static boolean isInUse(WebAccount account) {
@@ -146,6 +191,7 @@ public final class AccountSessions {
     }
 
     public void closeIdleAccounts() {
+        closeExcessAccounts();
         for (WebAccount account : List.copyOf(accountsByKeyId.values())) {
             boolean isIdle = !account.hasStream() && clock.time() - account.lastUseMs > IDLE_TIMEOUT_MS;
             if (isIdle || account.isClosed()) {

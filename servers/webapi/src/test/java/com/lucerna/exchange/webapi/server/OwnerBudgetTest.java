@@ -3,9 +3,11 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,24 @@ class OwnerBudgetTest {
         assertThat(callUntilAnswered(connection, 900, "DELETE", "v1/allOpenOrders", "symbol=M1")
                         .status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void simultaneousFirstCancelsAtTheLimitAllExecute() throws Exception {
+        for (int accountId = 2; accountId < 2 + MAX_SESSIONS; accountId++) {
+            openStream(100 * accountId);
+        }
+        fixture.shard.delayedTemplates.add(LoginDecoder.TEMPLATE_ID);
+
+        connection.sendRequests(IntStream.range(10, 20)
+                .mapToObj(accountId -> fixture.signRequest(
+                        ApiKey.derive(WebFixture.MASTER_SECRET, 100 * accountId),
+                        "DELETE",
+                        "v1/allOpenOrders",
+                        "symbol=M1"))
+                .toArray(String[]::new));
+
+        assertThat(connection.readStatuses(10)).containsOnly(200);
     }
 
     @Test
