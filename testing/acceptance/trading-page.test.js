@@ -1,13 +1,17 @@
 // A new user goes from no account to a claimed withdrawal in Chromium. The command line only sets up the market.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { after, before, test } from "node:test";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { launchBrowser, readText, saveScreenshot, waitForText } from "./browser.js";
 import { Deployment, createTemporaryDirectory, waitUntil } from "./deployment.js";
 
 const deployment = new Deployment(createTemporaryDirectory());
 const problems = [];
-let browser, page, pageUrl, keyFileText;
+/** Exceeds the interval in which the page takes two clicks for a double click. */
+const CLICK_INTERVAL_MS = 750;
+let browser, page, pageUrl, keyFileText, maker;
+let lastClickTimeMs = 0;
 
 async function openPage(width) {
   const context = await browser.newContext({ ignoreHTTPSErrors: true, viewport: { width, height: 800 } });
@@ -19,14 +23,26 @@ async function openPage(width) {
   return opened;
 }
 
-async function submitForm(id, values = {}) {
+const waitForClickInterval = () => sleep(Math.max(0, lastClickTimeMs + CLICK_INTERVAL_MS - Date.now()));
+
+async function clickButton(button) {
+  await waitForClickInterval();
+  await button.click();
+  lastClickTimeMs = Date.now();
+}
+
+async function fillForm(id, values = {}) {
   for (const [name, value] of Object.entries(values)) {
     const field = page.locator(`#${id} [name=${name}]`);
-    if (value === true) await field.check();
+    if (value === true) await clickButton(field);
     else if (await field.evaluate(({ tagName }) => tagName === "SELECT")) await field.selectOption(value);
     else await field.fill(String(value));
   }
-  await page.locator(`#${id} button`).click();
+}
+
+async function submitForm(id, values) {
+  await fillForm(id, values);
+  await clickButton(page.locator(`#${id} button`));
 }
 
 /** A slow machine may refuse a request, which then has no effect, so a user repeats it. */
@@ -37,7 +53,7 @@ async function completeForm(id, values) {
     const failure = await readText(page, "#requests .failed");
     if (!failure) return true;
     assert.match(failure, /refused/i);
-    await page.locator("#requests .failed button").click();
+    await clickButton(page.locator("#requests .failed button"));
   });
 }
 
@@ -48,29 +64,45 @@ async function importKeyText(text) {
   await submitForm("import-key");
 }
 
+async function createKeyFile() {
+  const [download] = await Promise.all([page.waitForEvent("download"), submitForm("create-key")]);
+  return readFileSync(await download.path(), "utf8");
+}
+
+async function dismissFailure(pattern) {
+  await waitForText(page, "#requests .failed", pattern);
+  await clickButton(page.locator("#requests .failed button"));
+}
+
+/** Lets the calls that match `pattern` reach the exchange, and drops their replies. */
+const dropReplies = (pattern, method) =>
+  page.route(pattern, async (route) => {
+    if (route.request().method() !== method) return route.fallback();
+    await route.fetch().catch(() => {});
+    await route.abort();
+  });
+
 const countOrders = (price) => page.locator("#orders tr", { hasText: price }).count();
 
 before(async () => {
   await deployment.run("init", "--base-port", 0, "--epoch-s", 3, "--faucet");
   await deployment.run("cluster", "up");
-  await deployment.run(
-    "admin",
-    "set-market",
-    "BTCUSDT",
-    "--tick=0.01",
-    "--lot=0.001",
-    "index_timeout_ms=0",
-    "max_basis_ppm=0",
-  );
-  const maker = await deployment.createAccount("read,trade,oracle");
-  await deployment.run("price", "BTCUSDT", 100, "--key", maker.key);
+  maker = await deployment.createAccount("read,trade,oracle");
   await deployment.run("wallet", "--account", maker.account, "--fund", 10_000);
   await deployment.run("deposit", "--account", maker.account, "--amount", 10_000);
-  for (const [side, price] of [
-    ["sell", 100.5],
-    ["buy", 99.5],
-  ]) {
-    await deployment.run("order", "place", "BTCUSDT", side, 10, price, "--key", maker.key);
+  for (const symbol of ["BTCUSDT", "ETHUSDT"]) {
+    await deployment.run(
+      "admin",
+      "set-market",
+      symbol,
+      "--tick=0.01",
+      "--lot=0.001",
+      "index_timeout_ms=0",
+      "max_basis_ppm=0",
+    );
+    await deployment.run("price", symbol, 100, "--key", maker.key);
+    await deployment.run("order", "place", symbol, "sell", 10, 100.5, "--key", maker.key);
+    await deployment.run("order", "place", symbol, "buy", 10, 99.5, "--key", maker.key);
   }
   pageUrl = `https://127.0.0.1:${deployment.listWebPorts()[0]}/`;
   browser = await launchBrowser();
@@ -84,8 +116,8 @@ after(async () => {
 
 test("opens an account by a deposit", async () => {
   await waitForText(page, "#book", /100\.50 10\.000 99\.50 10\.000/);
-  const [download] = await Promise.all([page.waitForEvent("download"), submitForm("create-key")]);
-  keyFileText = readFileSync(await download.path(), "utf8");
+  keyFileText = await createKeyFile();
+  await importKeyText(keyFileText);
   await completeForm("faucet", { amount: 1000 });
   await completeForm("deposit", { amount: 600.5 });
   await waitForText(page, "#balances", /Equity 600\.500000/);
@@ -106,12 +138,7 @@ test("opens a position with its leverage, and protects it", async () => {
 });
 
 test("places an order once whose reply is lost, across a reload", async () => {
-  await page.route("**/fapi/v1/order?*", (route) =>
-    route.fetch().then(
-      () => route.abort(),
-      () => route.abort(),
-    ),
-  );
+  await dropReplies("**/fapi/v1/order?*", "POST");
   await submitForm("order", { side: "BUY", type: "LIMIT", quantity: 1, price: 91 });
   await waitForText(page, "#requests .pending", /outcome not yet known/);
   await waitForText(page, "#orders", /91\.00/);
@@ -122,6 +149,254 @@ test("places an order once whose reply is lost, across a reload", async () => {
   await completeForm("order", { quantity: 1, price: 92 });
   await waitForText(page, "#orders", /92\.00/);
   assert.equal(await countOrders("91.00"), 1);
+});
+
+describe("a second user", () => {
+  let firstPage;
+  const listRequests = () => page.evaluate(() => window.storedRequests.splice(0));
+  const waitForOutcomes = () => page.locator("#requests .pending").waitFor({ state: "detached" });
+  const waitForRowCount = (id, count) =>
+    waitUntil(`table=${id} has ${count} rows`, async () => (await page.locator(`#${id} button`).count()) === count);
+
+  /**
+   * Clicks or presses Enter once, waits for the effect, and then repeats that with event times 100, 250 and 400 ms after the
+   * first. So the repeats always meet the page after its update, however slow the machine is.
+   */
+  async function repeatInput(selector, waitForEffect, { isKeyboard = false, requestCount = 1 } = {}) {
+    const target = page.locator(selector).first();
+    await waitUntil(`selector=${selector} is usable`, async () => (await target.isVisible()) && target.isEnabled());
+    await target.evaluate((element) => element.scrollIntoView({ block: "center" }));
+    await waitForClickInterval();
+    const devTools = await page.context().newCDPSession(page);
+    const box = await target.boundingBox();
+    const point = { x: box.x + box.width / 2, y: box.y + box.height / 2 };
+    const startTimeMs = Date.now();
+    const sendInput = async (delayMs) => {
+      const timestamp = (startTimeMs + delayMs) / 1_000;
+      if (isKeyboard) {
+        await target.focus();
+        const key = { key: "Enter", windowsVirtualKeyCode: 13, timestamp };
+        await devTools.send("Input.dispatchKeyEvent", { type: "keyDown", text: "\r", ...key });
+        await devTools.send("Input.dispatchKeyEvent", { type: "keyUp", ...key });
+        return;
+      }
+      for (const type of ["mousePressed", "mouseReleased"]) {
+        await devTools.send("Input.dispatchMouseEvent", { type, ...point, button: "left", clickCount: 1, timestamp });
+      }
+    };
+    await listRequests();
+    await sendInput(0);
+    await waitForEffect();
+    await waitForOutcomes();
+    await sleep(Math.max(0, startTimeMs + 400 - Date.now()));
+    for (const delayMs of [100, 250, 400]) await sendInput(delayMs);
+    lastClickTimeMs = Date.now();
+    await waitForClickInterval();
+    await devTools.detach();
+    assert.equal((await listRequests()).length, requestCount, `requests of selector=${selector}`);
+  }
+
+  /** The exchange may refuse a call on a slow machine. This repeats it, so that each click has an effect. */
+  const retryRefusals = () =>
+    page
+      .context()
+      .route(
+        /\/v1\/(order|keys|leverage|marginType|faucet|deposit|claim|capital\/withdraw\/apply)\?/,
+        async (route) => {
+          const response = await route.fetch().catch(() => undefined);
+          const isAnswered = response && ![429, 503].includes(response.status());
+          await (isAnswered ? route.fulfill({ response }) : route.abort()).catch(() => {});
+        },
+      );
+
+  before(async () => {
+    firstPage = page;
+    page = await openPage(1280);
+    await retryRefusals();
+    await page.addInitScript(() => {
+      const { setItem } = Storage.prototype;
+      window.storedRequests = [];
+      Storage.prototype.setItem = function (key, value) {
+        if (key.startsWith("request:")) window.storedRequests.push(JSON.parse(value));
+        setItem.call(this, key, value);
+      };
+    });
+  });
+
+  after(async () => {
+    await page.context().close();
+    page = firstPage;
+  });
+
+  test("uses a new key only from its saved file, and opens it in each welcome tab", async () => {
+    await createKeyFile();
+    await page.reload();
+    await page.locator("#welcome").waitFor();
+    const otherTab = await page.context().newPage();
+    await otherTab.goto(pageUrl);
+    await otherTab.locator("#welcome").waitFor();
+    const downloads = [];
+    page.on("download", (download) => downloads.push(download));
+    await repeatInput("#create-key button", () => waitUntil("the download starts", () => downloads[0]), {
+      requestCount: 0,
+    });
+    assert.equal(downloads.length, 1);
+    await importKeyText(readFileSync(await downloads[0].path(), "utf8"));
+    await waitForText(otherTab, "#owner-key", /^[0-9a-f]{64}$/);
+    await fillForm("faucet", { amount: 2000 });
+    await repeatInput("#faucet button", () => waitForText(page, "#wallet", /Wallet 2000\.0/));
+    await waitForText(otherTab, "#wallet", /Wallet 2000\.0/);
+    await otherTab.close();
+  });
+
+  test("moves money once for a double click or a double Enter, and shows where it is", async () => {
+    await submitForm("deposit", { amount: 5 });
+    await dismissFailure(/below the minimum of 10 /);
+    await fillForm("deposit", { amount: "1000,50" });
+    await repeatInput("#deposit button", () => waitForText(page, "#balances", /Equity 1000\.50/));
+    assert.equal(await page.inputValue("#deposit input"), "");
+    await waitForText(page, "#withdrawable", /At most 1000\.50/);
+    await repeatInput("#claim button", () => waitForText(page, "#requests .failed", /Nothing (is left )?to claim/));
+    await repeatInput("#requests .failed button", () => waitForText(page, "#requests .failed", /^$/), {
+      requestCount: 0,
+    });
+
+    // The wallet as it is before the next checkpoint.
+    await page.route("**/lucerna/v1/wallet?*", async (route) => {
+      const response = await route.fetch();
+      await route.fulfill({ response, json: { ...(await response.json()), claimable: "0.000000" } });
+    });
+    await fillForm("withdraw", { amount: 100 });
+    await repeatInput("#withdraw button", () => waitForText(page, "#balances", /Equity 900\.50/));
+    await fillForm("withdraw", { amount: 0.5 });
+    const withdrawAndRefill = async () => {
+      await waitForText(page, "#balances", /Equity 900\.00/);
+      await page.locator("#withdraw button:enabled").waitFor();
+      await fillForm("withdraw", { amount: 0.5 });
+    };
+    await repeatInput("#withdraw input", withdrawAndRefill, { isKeyboard: true });
+    await waitForText(page, "#pending-amount", /checkpoint: 100\.500000/);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
+  test("sends the number that was typed, to the market that the form names", async () => {
+    await page.selectOption("#market", "ETHUSDT");
+    await fillForm("margin-type", { marginType: "ISOLATED" });
+    await repeatInput("#margin-type button", () => waitForText(page, "#margin-terms", /isolated/));
+    await fillForm("leverage", { leverage: 5 });
+    await repeatInput("#leverage button", () => waitForText(page, "#margin-terms", /isolated, 5×/));
+    await submitForm("order", { type: "MARKET", quantity: "1,500" });
+    await dismissFailure(/ambiguous/);
+    const quantity = page.locator("#order [name=quantity]");
+    await quantity.clear();
+    await quantity.pressSequentially("1,5");
+    await quantity.hover();
+    await page.mouse.wheel(0, -100);
+    await repeatInput("#order button", () => waitForText(page, "#positions", /ETHUSDT 1\.500/));
+    await waitForText(page, "#fills", /ETHUSDT BUY/);
+
+    await fillForm("order", { quantity: 2 });
+    await page.goto(`${pageUrl}fapi/v1/time`);
+    await page.goBack();
+    await waitForText(page, "#order button", /Place ETHUSDT order/);
+    await waitForText(page, "#margin-terms", /isolated, 5×/);
+    assert.equal(await quantity.inputValue(), "");
+    assert.equal(await page.inputValue("#margin-type select"), "ISOLATED");
+    await waitForText(page, "#fills", /ETHUSDT BUY/);
+
+    await fillForm("order", { quantity: 2 });
+    await page.selectOption("#market", "BTCUSDT");
+    assert.doesNotMatch(await readText(page, "#fills"), /ETHUSDT/);
+    assert.equal(await quantity.inputValue(), "");
+    await waitForText(page, "#margin-terms", /cross/);
+    assert.equal(await page.inputValue("#margin-type select"), "CROSSED");
+    assert.equal(await page.inputValue("#leverage input"), "10");
+  });
+
+  test("closes one position for a double click, and its default exits end with it", async () => {
+    await completeForm("order", { type: "MARKET", quantity: 1 });
+    await submitForm("order", { side: "SELL", type: "STOP_MARKET", quantity: 1, stopPrice: 110 });
+    await dismissFailure(/has reached the trigger price already/);
+    await completeForm("order", { stopPrice: 90 });
+    await completeForm("order", { type: "TAKE_PROFIT_MARKET", quantity: 1, stopPrice: 110 });
+    await waitForText(page, "#orders", /(ends with position.*){2}/);
+    await waitForText(page, "#positions", /BTCUSDT.*ETHUSDT/);
+    await saveScreenshot(page, "trading-page-exits");
+    await repeatInput("#positions button", () => waitForRowCount("positions", 1));
+    await waitForRowCount("orders", 0);
+  });
+
+  test("cancels one order for a double click, and reports a cancel whose reply is lost", async () => {
+    for (const price of [95, 96]) await completeForm("order", { side: "BUY", type: "LIMIT", quantity: 1, price });
+    await waitForRowCount("orders", 2);
+    await repeatInput("#orders button", () => waitForRowCount("orders", 1));
+    await dropReplies("**/fapi/v1/order?*", "DELETE");
+    await clickButton(page.locator("#orders button"));
+    await waitForRowCount("orders", 0);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await waitForOutcomes();
+    assert.equal(await readText(page, "#requests .failed"), "");
+  });
+
+  test("shows each key's secret until it is revoked, and revokes one key for a double click", async () => {
+    await dropReplies("**/lucerna/v1/keys?*", "POST");
+    await submitForm("add-key");
+    await waitForText(page, "#requests .pending", /outcome not yet known/);
+    await page.reload();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await waitForText(page, "#new-key", /Secret: \S+/);
+    await waitForRowCount("keys", 1);
+    await repeatInput("#add-key button", () => waitForRowCount("keys", 2));
+    assert.equal(await page.locator("#new-key pre").count(), 2);
+    await repeatInput("#keys button", () => waitForRowCount("keys", 1));
+    assert.equal(await page.locator("#new-key pre").count(), 1);
+  });
+
+  test("asks before it sends an old request", async () => {
+    await page.route(/\/v1\/(order|deposit)\?/, (route) => route.abort());
+    await submitForm("order", { type: "MARKET", quantity: 0.25 });
+    await submitForm("deposit", { amount: 50 });
+    await waitForText(page, "#requests .pending", /(outcome not yet known.*){2}/);
+    await page.evaluate(() => {
+      for (const key of Object.keys(localStorage).filter((name) => name.startsWith("request:"))) {
+        const request = JSON.parse(localStorage[key]);
+        localStorage[key] = JSON.stringify({ ...request, createTimeMs: request.createTimeMs - 2 * 60_000 });
+      }
+    });
+    await page.reload();
+    await waitForText(page, "#requests .pending", /(Paused.*){2}/);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.setViewportSize({ width: 360, height: 800 });
+    await saveScreenshot(page, "trading-page-paused");
+    await page.setViewportSize({ width: 1280, height: 800 });
+    await clickButton(page.locator(".pending", { hasText: "MARKET" }).getByText("Discard"));
+    await dismissFailure(/no longer sent/);
+    await clickButton(page.getByRole("button", { name: "Send again" }));
+    await waitForText(page, "#transfers", /DEPOSIT 50\.0/);
+    await page.reload();
+    await waitForText(page, "#positions", /ETHUSDT/);
+    assert.doesNotMatch(await readText(page, "#positions, #requests"), /BTCUSDT/);
+  });
+
+  test("marks a liquidation and a cut history", async () => {
+    await page.selectOption("#market", "ETHUSDT");
+    await deployment.run("price", "ETHUSDT", 82, "--key", maker.key);
+    await waitForText(page, "#fills", /SELL .*liquidation or deleveraging/);
+    await page.selectOption("#market", "BTCUSDT");
+    while ((await page.locator("#income tr").count()) <= 20) {
+      await completeForm("order", { type: "MARKET", quantity: 0.1 });
+    }
+    await completeForm("order", { type: "MARKET", quantity: 0.1 });
+    await waitForText(page, "#income-note", /older ones are not shown/);
+    await waitForText(page, "#transfers", /DEPOSIT 1000\.50/);
+  });
+
+  test("leaves most of a phone's screen free of errors", async () => {
+    await page.setViewportSize({ width: 360, height: 640 });
+    for (let index = 0; index < 6; index++) await submitForm("withdraw", { amount: "1,000" });
+    assert.equal(await page.locator("#requests .failed").count(), 6);
+    assert.ok((await page.locator("#requests").boundingBox()).height <= 160);
+  });
 });
 
 test("marks stale data while the gateways are frozen, and loses no order when its own then dies", async () => {
@@ -146,22 +421,26 @@ test("marks stale data while the gateways are frozen, and loses no order when it
 });
 
 test("closes the position, manages a key, withdraws and claims", async () => {
-  await page.locator("#orders tr", { hasText: "93.00" }).locator("button").click();
+  await clickButton(page.locator("#orders tr", { hasText: "93.00" }).locator("button"));
   await waitUntil("the order is cancelled", async () => (await countOrders("93.00")) === 0);
-  await page.locator("#positions button").click();
+  await clickButton(page.locator("#positions button"));
   await waitForText(page, "#positions", /Margin$/);
   await waitUntil("the stop ends with its position", async () => (await countOrders("90.00")) === 0);
 
   await completeForm("add-key");
   await waitForText(page, "#new-key", /Secret: \S+/);
-  await page.locator("#keys button").click();
+  await clickButton(page.locator("#keys button"));
   await waitForText(page, "#keys", /Scopes$/);
 
   await completeForm("withdraw", { amount: 25 });
   await waitUntil("the claim is paid", async () => {
-    await completeForm("claim");
+    await submitForm("claim");
+    await page.locator("#claim button:enabled").waitFor();
+    if (!(await readText(page, "#requests .failed"))) return true;
+    await dismissFailure(/Nothing (is left )?to claim|refused/i);
     return /Wallet 424\.500000/.test(await readText(page, "#wallet"));
   });
+  await waitForText(page, "#wallet", /Wallet 424\.500000/);
   await waitForText(page, "#income", /WITHDRAWAL -25\.000000/);
 });
 
@@ -212,8 +491,8 @@ test("withdraws and changes keys with a wrong clock, no registry and a pending d
   await waitForText(page, "#income", /WITHDRAWAL -3\.000000/);
   for (const amount of [-1, "0.0000001", "1e3"]) {
     await submitForm("withdraw", { amount });
-    await waitForText(page, "#requests .failed", /must be positive, with at most 6 decimals/);
-    await page.locator("#requests .failed button").click();
+    await waitForText(page, "#requests .failed", /must be a positive number|with at most 6 decimals/);
+    await clickButton(page.locator("#requests .failed button"));
   }
   assert.deepEqual(problems, []);
 });

@@ -42,8 +42,18 @@ final class TradingPage {
         files.put("/page/page.css", loadFile(STYLE, PAGE_DIRECTORY + "page.css"));
         files.put("/page/uplot.css", loadFile(STYLE, CHART_DIRECTORY + "uPlot.min.css"));
         files.put("/page/uplot.js", loadFile(SCRIPT, CHART_DIRECTORY + "uPlot.iife.min.js"));
-        for (String name :
-                List.of("api", "chart", "elements", "funds", "main", "market", "owner", "requests", "trading")) {
+        for (String name : List.of(
+                "api",
+                "chart",
+                "elements",
+                "forms",
+                "funds",
+                "main",
+                "market",
+                "notices",
+                "owner",
+                "requests",
+                "trading")) {
             files.put("/page/" + name + ".js", loadFile(SCRIPT, PAGE_DIRECTORY + name + ".js"));
         }
         return Map.copyOf(files);

@@ -61,7 +61,7 @@ export async function callApi(route, parameters = {}, isSigned = false) {
     throw new ApiError(NO_REPLY, "no gateway answers");
   }
   if (response.ok) return reply;
-  const error = new ApiError(reply.code ?? NO_REPLY, reply.msg ?? `HTTP status ${response.status}`);
+  const error = new ApiError(reply.code ?? NO_REPLY, reply.detail ?? reply.msg ?? `HTTP status ${response.status}`);
   if (error.isUnknown || (error.code === REFUSED && error.message.includes("NO_MAJORITY"))) leaveGateway(index);
   if (error.code === BAD_TIMESTAMP) await loadGateways().catch(() => {});
   if (error.code === BAD_API_KEY) session.apiKey = undefined;

@@ -52,7 +52,7 @@ export function markSource(source, problem = "") {
 }
 
 /**
- * Runs `load` periodically and whenever the returned function is called, one run at a time, and marks `source` by its outcome.
+ * Runs `load` periodically, when the tab becomes visible and whenever the returned function is called, one run at a time, and marks `source` by its outcome.
  * @param {string} source @param {number} periodMs @param {() => Promise<unknown>} load
  */
 export function startRefresh(source, periodMs, load) {
@@ -74,6 +74,8 @@ export function startRefresh(source, periodMs, load) {
     isRunning = false;
   };
   setInterval(refresh, periodMs);
+  // Browsers delay the timers of a hidden tab.
+  document.addEventListener("visibilitychange", () => document.hidden || refresh());
   refresh();
   return refresh;
 }

@@ -1,7 +1,8 @@
 // The wallet, deposits, withdrawals and trading keys.
 import { callApi, callSigned, session } from "./api.js";
-import { createButton, getElement, renderTable, startRefresh } from "./elements.js";
-import { handleForm, requestEvents, sendOwnerRequest, sendRequest, showFailure, signRequest } from "./requests.js";
+import { createElement, getElement, renderTable, startRefresh } from "./elements.js";
+import { createRowButton, handleForm } from "./forms.js";
+import { requestEvents, sendOwnerRequest, sendRequest, signRequest } from "./requests.js";
 
 const CASH_DIGITS = 6;
 const NO_PUBLIC_KEY = "0".repeat(64);
@@ -16,11 +17,33 @@ function toCashUnits(amount) {
   return BigInt(whole + fraction.padEnd(CASH_DIGITS, "0"));
 }
 
+/** @param {bigint} units */
+function formatCash(units) {
+  const digits = String(units).padStart(CASH_DIGITS + 1, "0");
+  return `${digits.slice(0, -CASH_DIGITS)}.${digits.slice(-CASH_DIGITS)}`;
+}
+
+/** Returns the sum of the withdrawals that no checkpoint covered when `wallet` was read. @param {{ paidTotal: string, claimable: string }} wallet */
+async function loadPendingAmount({ paidTotal, claimable }) {
+  // A withdrawal's id is the account's withdrawn total after it.
+  const [latest] = await callSigned("GET /sapi/v1/capital/withdraw/history", { limit: 1 });
+  const units = BigInt(latest?.id ?? 0) - toCashUnits(paidTotal) - toCashUnits(claimable);
+  return formatCash(units > 0n ? units : 0n);
+}
+
+// A stored request can get its reply before the rest of this module starts.
+requestEvents.addEventListener("settled", (event) => {
+  const key = /** @type {CustomEvent} */ (event).detail;
+  if (!key?.secret) return;
+  const text = `Copy key ${key.keyId} now; the page does not keep it.\nAPI key: ${key.apiKey}\nSecret: ${key.secret}`;
+  getElement("new-key").append(Object.assign(createElement("pre", [text]), { id: `secret-${key.keyId}` }));
+});
+
 /**
- * @param {string} ownerKey @param {{ exchangeId: string, hasFaucet: boolean, quoteAsset: string }} exchange
+ * @param {string} ownerKey @param {{ exchangeId: string, hasFaucet: boolean, minAmount: string, quoteAsset: string }} exchange
  * @param {() => void} onAccount runs once, when the key has an account
  */
-export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAccount) {
+export function startFunds(ownerKey, { exchangeId, hasFaucet, minAmount, quoteAsset }, onAccount) {
   let hasAccount = false;
   const loadWallet = async () => {
     const wallet = await callApi("GET /lucerna/v1/wallet", { ownerKey });
@@ -29,6 +52,7 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
       ? `Account ${wallet.accountId} · Wallet ${wallet.balance} ${quoteAsset} · Claimable ${wallet.claimable}`
       : "Your wallet is empty. Once it has funds, your first deposit opens the account.";
     getElement("deposit").hidden = !wallet.accountId;
+    return wallet;
   };
   const checkAccount = async () => {
     if (hasAccount || !session.accountId) return;
@@ -44,7 +68,17 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
       startKeys(exchangeId);
     }
   };
-  const refreshWallet = startRefresh("wallet", 15_000, () => loadWallet().finally(checkAccount));
+  const refreshWallet = startRefresh("wallet", 15_000, async () => {
+    const wallet = await loadWallet().finally(checkAccount);
+    if (!hasAccount) return;
+    const amount = await loadPendingAmount(wallet).catch((error) => `not known (${error.message})`);
+    getElement("pending-amount").textContent = `Withdrawn, claimable after the next checkpoint: ${amount}`;
+  });
+  const checkMinimum = (/** @type {string} */ amount) => {
+    if (toCashUnits(amount) < toCashUnits(minAmount)) {
+      throw new Error(`The amount ${amount} is below the minimum of ${Number(minAmount)} ${quoteAsset}.`);
+    }
+  };
   // The exchange credits a deposit shortly after the registry has accepted it.
   requestEvents.addEventListener("settled", () => {
     refreshWallet();
@@ -54,6 +88,7 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
   getElement("faucet").hidden = !hasFaucet;
   getElement("owner-key").textContent = ownerKey;
   handleForm("faucet", ({ amount }) => {
+    checkMinimum(amount);
     const requestId = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
     return sendRequest({
       label: `Add ${amount} to the wallet`,
@@ -62,8 +97,9 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
       isSigned: false,
     });
   });
-  handleForm("deposit", ({ amount }) =>
-    signRequest(
+  handleForm("deposit", ({ amount }) => {
+    checkMinimum(amount);
+    return signRequest(
       {
         label: `Deposit ${amount}`,
         route: "POST /lucerna/v1/deposit",
@@ -72,8 +108,8 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
       },
       `deposit ${toCashUnits(amount)}`,
       exchangeId,
-    ).then(sendRequest),
-  );
+    ).then(sendRequest);
+  });
   handleForm("withdraw", ({ amount }) =>
     sendOwnerRequest(
       {
@@ -88,7 +124,7 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
   );
   handleForm("claim", () =>
     sendRequest({
-      label: "Claim what is claimable",
+      label: "Claim",
       route: "POST /lucerna/v1/claim",
       parameters: { accountId: session.accountId ?? 0 },
       isSigned: false,
@@ -99,39 +135,36 @@ export function startFunds(ownerKey, { exchangeId, hasFaucet, quoteAsset }, onAc
 /** @param {string} exchangeId */
 function startKeys(exchangeId) {
   const revokeKey = (/** @type {number} */ keyId) =>
-    showFailure(
-      sendOwnerRequest(
-        { label: `Revoke key ${keyId}`, route: "DELETE /lucerna/v1/keys", parameters: { keyId }, isSigned: true },
-        `revoke-key ${keyId}`,
-        exchangeId,
-      ),
+    sendOwnerRequest(
+      { label: `Revoke key ${keyId}`, route: "DELETE /lucerna/v1/keys", parameters: { keyId }, isSigned: true },
+      `revoke-key ${keyId}`,
+      exchangeId,
     );
-  const refreshKeys = startRefresh("keys", 30_000, async () =>
+  const refreshKeys = startRefresh("keys", 30_000, async () => {
+    // The list may lack a key that is created during the call.
+    const secrets = [...getElement("new-key").children];
+    /** @type {{ keyId: number, accountId: number, scopes: string }[]} */
+    const keys = await callSigned("GET /lucerna/v1/keys");
+    secrets.filter(({ id }) => !keys.some(({ keyId }) => id === `secret-${keyId}`)).forEach((node) => node.remove());
     renderTable(
       "keys",
       ["Key", "Account", "Scopes", ""],
-      (await callSigned("GET /lucerna/v1/keys")).map((/** @type {any} */ { keyId, accountId, scopes }) => [
+      keys.map(({ keyId, accountId, scopes }) => [
         "",
         String(keyId),
         String(accountId),
         scopes,
-        Object.assign(
-          createButton("Revoke", () => revokeKey(keyId)),
-          { id: `revoke-${keyId}` },
-        ),
+        createRowButton("Revoke", `revoke-${keyId}`, () => revokeKey(keyId)),
       ]),
-    ),
-  );
+    );
+  });
   requestEvents.addEventListener("settled", refreshKeys);
-  handleForm("add-key", async () => {
+  handleForm("add-key", () => {
     const parameters = { accountId: session.accountId ?? 0, scopes: "read,trade" };
-    const key = await sendOwnerRequest(
+    return sendOwnerRequest(
       { label: "Create a trading key", route: "POST /lucerna/v1/keys", parameters, isSigned: true },
       `create-key ${parameters.accountId} ${parameters.scopes} ${NO_PUBLIC_KEY}`,
       exchangeId,
     );
-    if (key)
-      getElement("new-key").textContent =
-        `Copy these now; the page does not keep them.\nAPI key: ${key.apiKey}\nSecret: ${key.secret}`;
   });
 }

@@ -1,10 +1,12 @@
 // Starts the page: first what needs no key, and then the owner's parts.
 import { callApi, loadGateways, session } from "./api.js";
 import { getElement, markSource } from "./elements.js";
+import { handleForm, suppressRepeatedClicks } from "./forms.js";
 import { startFunds } from "./funds.js";
-import { watchMarket } from "./market.js";
+import { getSymbol, watchMarket } from "./market.js";
+import { showFailure } from "./notices.js";
 import { generateKeyFile, loadOwner, removeOwner, storeOwner } from "./owner.js";
-import { handleForm, hasPendingRequest, resumeRequests, showFailure } from "./requests.js";
+import { hasPendingRequest, resumeRequests } from "./requests.js";
 import { startTrading } from "./trading.js";
 
 /** Repeats `load` until it succeeds. @template T @param {string} source @param {() => Promise<T>} load @returns {Promise<T>} */
@@ -24,7 +26,10 @@ async function loadMarkets() {
   await loadGateways();
   const { symbols, assets } = await callApi("GET /fapi/v1/exchangeInfo");
   if (symbols.length === 0) throw new Error("the exchange lists no market");
-  getElement("market").replaceChildren(...symbols.map((/** @type {any} */ { symbol }) => new Option(symbol)));
+  const selectedSymbol = sessionStorage.getItem("symbol");
+  getElement("market").replaceChildren(
+    ...symbols.map((/** @type {any} */ { symbol }) => new Option(symbol, symbol, false, symbol === selectedSymbol)),
+  );
   return assets[0].asset;
 }
 
@@ -39,32 +44,40 @@ async function loadSettlement() {
   return settlement;
 }
 
-/** @returns {Promise<import("./owner.js").Owner | undefined>} */
+/**
+ * A page cannot tell whether a download was saved, so a new key too enters the browser only from the user's file.
+ * @returns {Promise<import("./owner.js").Owner>}
+ */
 function askForOwner() {
   getElement("welcome").hidden = false;
+  /** @type {string | undefined} */
+  let keyFileUrl;
+  handleForm("create-key", async () => {
+    keyFileUrl ??= URL.createObjectURL(new Blob([await generateKeyFile()]));
+    Object.assign(document.createElement("a"), { href: keyFileUrl, download: "lucerna-owner.pem" }).click();
+    getElement("key-file").hidden = false;
+  });
   return new Promise((resolve) => {
-    handleForm("create-key", async () => {
-      const pemText = await generateKeyFile();
-      const href = URL.createObjectURL(new Blob([pemText]));
-      await storeOwner(pemText);
-      Object.assign(document.createElement("a"), { href, download: "lucerna-owner.pem" }).click();
-      Object.assign(getElement("key-file"), { href, hidden: false });
-      resolve(loadOwner());
-    });
+    const channel = new BroadcastChannel("owner");
+    const checkOwner = () => loadOwner().then((owner) => owner && resolve(owner));
+    channel.onmessage = checkOwner;
+    checkOwner();
     handleForm("import-key", async ({ file }) => {
       await storeOwner(await file.slice(0, 10_000).text());
-      resolve(loadOwner());
+      channel.postMessage("stored");
+      await checkOwner();
     });
   });
 }
 
 async function startPage() {
+  suppressRepeatedClicks();
   const quoteAsset = await loadWithRetries("market", loadMarkets);
   getElement("market").onchange = getElement("interval").onchange = watchMarket;
+  getElement("market").addEventListener("change", () => sessionStorage.setItem("symbol", getSymbol()));
   watchMarket();
 
   const owner = (session.owner = (await loadOwner()) ?? (await askForOwner()));
-  if (!owner) return;
   getElement("welcome").hidden = true;
   getElement("funds").hidden = false;
   handleForm("forget-key", async () => {

@@ -46,7 +46,11 @@ export async function storeOwner(pemText) {
   const publicBytes = decodeBase64(x.replaceAll("-", "+").replaceAll("_", "/"));
   const publicKey = [...publicBytes].map((byte) => byte.toString(16).padStart(2, "0")).join("");
   const privateKey = await importKey(false);
-  await runTransaction((store) => store.add({ privateKey, publicKey }, "owner"));
+  await runTransaction((store) => store.add({ privateKey, publicKey }, "owner")).catch((error) => {
+    throw error.name === "ConstraintError"
+      ? new Error("This browser has a key already. Reload the page to use it.")
+      : error;
+  });
 }
 
 /** @param {Owner} owner @param {string} text */

@@ -1,7 +1,8 @@
 // Requests that change something. Each is stored with its id before it is sent, and is repeated unchanged until its outcome is
-// known, also after a reload. So none is lost or takes effect twice.
+// known, also after a reload. So none is lost or takes effect twice. After a deadline, only the user can have it repeated.
 import { ApiError, callApi, callSigned, getServerTimeMs, session } from "./api.js";
-import { createButton, createElement, getElement } from "./elements.js";
+import { createButton } from "./elements.js";
+import { explainError, showNotice, showReply } from "./notices.js";
 import { signText } from "./owner.js";
 
 /**
@@ -10,27 +11,18 @@ import { signText } from "./owner.js";
  */
 const KEY_PREFIX = "request:";
 const RETRY_DELAY_MS = 500;
-const NOTICE_MS = 4_000;
+const RETRY_PERIOD_MS = 60_000;
 const LOCK_RELEASE_DELAY_MS = 30_000;
-const NO_SUCH_ORDER = -2013;
+const [UNKNOWN_ORDER, NO_SUCH_ORDER] = [-2011, -2013];
+const UNKNOWN_OUTCOME_ADVICE = "An earlier attempt had no answer, so check your orders and history.";
 /** Under the 10 minutes for which the exchange recognizes a client order id. */
 const MAX_ORDER_RETRY_MS = 9 * 60_000;
 
-/** Dispatches "settled" after each outcome. */
+/** Dispatches "settled" after each outcome in any tab. Its `detail` is the reply, if this tab got one. */
 export const requestEvents = new EventTarget();
 
 const listStoredKeys = () => Object.keys(localStorage).filter((key) => key.startsWith(KEY_PREFIX));
 export const hasPendingRequest = () => listStoredKeys().length > 0;
-
-/** @param {string} text @param {"pending" | "done" | "failed"} state @param {HTMLElement} [previous] */
-export function showNotice(text, state, previous) {
-  const notice = createElement("li", [text], state);
-  if (state === "failed") notice.append(createButton("Dismiss", () => notice.remove()));
-  if (state === "done") setTimeout(() => notice.remove(), NOTICE_MS);
-  if (previous) previous.replaceWith(notice);
-  else getElement("requests").append(notice);
-  return notice;
-}
 
 /** Keeps the lock after `action`, because other pages see the removal of a request later. @param {string} key @param {() => any} action @returns {Promise<any>} */
 function runWithLock(key, action) {
@@ -61,36 +53,65 @@ export function resumeRequests() {
       return text && settleRequest(key, JSON.parse(text), true);
     });
   listStoredKeys().forEach(resumeRequest);
-  addEventListener("storage", ({ key, newValue }) => key?.startsWith(KEY_PREFIX) && newValue && resumeRequest(key));
+  addEventListener("storage", ({ key, newValue }) => {
+    if (!key?.startsWith(KEY_PREFIX)) return;
+    if (newValue) resumeRequest(key);
+    else requestEvents.dispatchEvent(new CustomEvent("settled"));
+  });
 }
 
 /** @param {string} key @param {StoredRequest} request @param {boolean} isUnknown whether an earlier attempt may take effect */
 async function settleRequest(key, request, isUnknown) {
-  let notice = showNotice(`Pending: ${request.label}`, "pending");
+  const { label, createTimeMs } = request;
+  const notice = showNotice(`Pending: ${label}`, "pending");
+  const setText = (/** @type {string} */ text) => notice.children[0].replaceChildren(text);
+  let deadlineMs = createTimeMs + RETRY_PERIOD_MS;
+  let isDiscarded = false;
+  let endQuestion = () => {};
+  const repeatButton = createButton("Send again", () => endQuestion());
+  const discardButton = createButton("Discard", () => {
+    isDiscarded = discardButton.disabled = true;
+    localStorage.removeItem(key);
+    endQuestion();
+  });
+  repeatButton.hidden = true;
+  notice.append(repeatButton, discardButton);
+  let reply;
   try {
     for (; ; await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS))) {
-      try {
-        const reply = await sendAttempt(request);
-        showNotice(
-          `${request.label}: ${reply.cancelReason && reply.status === "EXPIRED" ? `ended by ${reply.cancelReason}, ${reply.executedQty} filled` : "done"}`,
-          reply.status === "EXPIRED" ? "failed" : "done",
-          notice,
+      discardButton.hidden = !isUnknown;
+      if (isUnknown && !isDiscarded && getServerTimeMs() > deadlineMs) {
+        setText(
+          `Paused, outcome not known: ${label}, of ${new Date(createTimeMs).toLocaleString()}. If you send it again, it executes at most once.`,
         );
+        repeatButton.hidden = false;
+        await new Promise((resolve) => (endQuestion = () => resolve(undefined)));
+        repeatButton.hidden = true;
+        setText(`Pending: ${label}`);
+        deadlineMs = getServerTimeMs() + RETRY_PERIOD_MS;
+      }
+      if (isDiscarded) {
+        showNotice(`${label}: no longer sent. ${UNKNOWN_OUTCOME_ADVICE}`, "failed");
+        return undefined;
+      }
+      try {
+        reply = await sendAttempt(request);
+        showReply(label, reply, isUnknown);
         return reply;
       } catch (error) {
         const failure = /** @type {ApiError} */ (error);
         isUnknown ||= failure.isUnknown;
         if (!failure.isUnknown && !(isUnknown && failure.isRefusal)) {
-          const advice = isUnknown ? " An earlier attempt had no answer, so check your orders and history." : "";
-          showNotice(`${request.label}: ${failure.message}${advice}`, "failed", notice);
+          showNotice(`${label}: ${explainError(failure.message)} ${isUnknown ? UNKNOWN_OUTCOME_ADVICE : ""}`, "failed");
           return undefined;
         }
-        notice = showNotice(`Pending, outcome not yet known: ${request.label} (${failure.message})`, "pending", notice);
+        setText(`Pending, outcome not yet known: ${label} (${failure.message})`);
       }
     }
   } finally {
+    notice.remove();
     localStorage.removeItem(key);
-    requestEvents.dispatchEvent(new Event("settled"));
+    requestEvents.dispatchEvent(new CustomEvent("settled", { detail: reply }));
   }
 }
 
@@ -102,7 +123,13 @@ function sendAttempt({ route, parameters, isSigned, createTimeMs }) {
       throw error.code === NO_SUCH_ORDER ? new ApiError(NO_SUCH_ORDER, "The exchange has no such order.") : error;
     });
   }
-  return (isSigned ? callSigned : callApi)(route, parameters);
+  return (isSigned ? callSigned : callApi)(route, parameters).catch(async (error) => {
+    if (error.code !== UNKNOWN_ORDER) throw error;
+    // The order is closed, perhaps by an earlier attempt of this cancel.
+    const order = await callSigned("GET /fapi/v1/order", parameters);
+    if (order.status === "CANCELED") return order;
+    throw new ApiError(UNKNOWN_ORDER, `The order is ${order.status} already, with ${order.executedQty} filled.`);
+  });
 }
 
 /** @param {string} label @param {import("./api.js").Parameters} terms */
@@ -136,19 +163,4 @@ export function sendOwnerRequest(request, action, exchangeId) {
     }
     return sendRequest({ ...(await signRequest(request, action, exchangeId)), isOwnerRequest: true });
   });
-}
-
-/** @param {Promise<unknown>} action */
-export const showFailure = (action) => action.catch((error) => showNotice(error.message, "failed"));
-
-/** A form takes no second submission until the first has an outcome. @param {string} id @param {(values: any) => unknown} action */
-export function handleForm(id, action) {
-  const form = getElement(id);
-  const button = /** @type {HTMLButtonElement} */ (form.querySelector("button"));
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    button.disabled = true;
-    await showFailure((async () => action(Object.fromEntries(new FormData(form))))());
-    button.disabled = false;
-  };
 }

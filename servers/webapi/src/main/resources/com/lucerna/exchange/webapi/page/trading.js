@@ -1,23 +1,17 @@
 // The order form, and the account's positions, orders and history.
 import { callSigned, watchStreams } from "./api.js";
-import { createButton, getElement, renderTable, startRefresh } from "./elements.js";
+import { getElement, renderTable, startRefresh } from "./elements.js";
+import { createRowButton, handleForm } from "./forms.js";
 import { getSymbol } from "./market.js";
-import { handleForm, placeOrder, requestEvents, sendRequest } from "./requests.js";
+import { placeOrder, requestEvents, sendRequest } from "./requests.js";
 
 const HISTORY_LENGTH = 20;
 const LISTEN_KEY_RENEWAL_MS = 20 * 60_000;
 
 const formatTime = (/** @type {number} */ timeMs) => new Date(timeMs).toLocaleString();
 
-/** The button's id holds what its action depends on, so that a table never keeps a button of another row.
- * @param {string} label @param {string} id @param {() => Promise<unknown>} action */
-function createRowButton(label, id, action) {
-  const button = createButton(label, () => {
-    button.disabled = true;
-    action().finally(() => (button.disabled = false));
-  });
-  return Object.assign(button, { id });
-}
+const getField = (/** @type {string} */ formId, /** @type {string} */ name) =>
+  /** @type {HTMLInputElement} */ (getElement(formId).elements.namedItem(name));
 
 /** @param {{ symbol: string, positionAmt: string }} position */
 function closePosition({ symbol, positionAmt }) {
@@ -40,6 +34,26 @@ const cancelOrder = ({ symbol, orderId }) =>
     isSigned: true,
   });
 
+/** Overwrites the user's input only when the exchange's value changes. @param {HTMLInputElement} field @param {string} value */
+function showSetting(field, value) {
+  if (field.dataset.setting !== value) field.value = field.dataset.setting = value;
+}
+
+/** @param {{ marginType: string, leverage: number }} [terms] those of the selected market, if they are known */
+function showMarginTerms(terms) {
+  const isIsolated = terms?.marginType === "ISOLATED";
+  getElement("margin-terms").textContent = terms ? `(${isIsolated ? "isolated" : "cross"}, ${terms.leverage}×)` : "";
+  getElement("margin").disabled = !terms;
+  showSetting(getField("leverage", "leverage"), String(terms?.leverage ?? ""));
+  showSetting(getField("margin-type", "marginType"), terms ? (isIsolated ? "ISOLATED" : "CROSSED") : "");
+}
+
+/** @param {{ closePosition: boolean, reduceOnly: boolean, timeInForce: string }} order */
+function describeEffect({ closePosition, reduceOnly, timeInForce }) {
+  if (closePosition || timeInForce === "GTE_GTC") return "ends with position";
+  return reduceOnly ? "reduce only" : "can open";
+}
+
 async function loadAccount() {
   const symbol = getSymbol();
   const account = await callSigned("GET /fapi/v3/account");
@@ -49,8 +63,8 @@ async function loadAccount() {
     callSigned("GET /fapi/v1/symbolConfig", { symbol }),
   ]);
   getElement("balances").textContent = `Equity ${account.totalMarginBalance} · Available ${account.availableBalance}`;
-  getElement("margin-terms").textContent =
-    `(${symbol}: ${terms.marginType === "ISOLATED" ? "isolated" : "cross"}, ${terms.leverage}×)`;
+  getElement("withdrawable").textContent = `At most ${account.maxWithdrawAmount}`;
+  if (symbol === getSymbol()) showMarginTerms(terms);
   renderTable(
     "positions",
     ["Market", "Size", "Entry", "Mark", "Liquidation", "Profit", "Margin", ""],
@@ -70,7 +84,7 @@ async function loadAccount() {
   );
   renderTable(
     "orders",
-    ["Market", "Side", "Type", "Price", "Trigger", "Quantity", "Filled", ""],
+    ["Market", "Side", "Type", "Price", "Trigger", "Quantity", "Filled", "Effect", ""],
     orders.map((/** @type {any} */ order) => [
       order.side,
       order.symbol,
@@ -80,61 +94,95 @@ async function loadAccount() {
       Number(order.stopPrice) ? order.stopPrice : "",
       order.closePosition ? "position" : order.origQty,
       order.executedQty,
+      describeEffect(order),
       createRowButton("Cancel", `cancel-${order.orderId}`, () => cancelOrder(order)),
     ]),
   );
 }
 
-async function loadHistory() {
-  const fills = await callSigned("GET /fapi/v1/userTrades", { symbol: getSymbol(), limit: HISTORY_LENGTH });
-  renderTable(
+/**
+ * Shows the latest `rows`, which are in ascending order, and says so if there are older ones.
+ * @param {string} id @param {string[]} headings @param {[string, ...string[]][]} rows
+ */
+function renderHistory(id, headings, rows) {
+  renderTable(id, headings, rows.toReversed().slice(0, HISTORY_LENGTH));
+  getElement(`${id}-note`).textContent =
+    rows.length > HISTORY_LENGTH ? `(the latest ${HISTORY_LENGTH}; older ones are not shown)` : "";
+}
+
+/** @param {any[]} fills */
+const renderFills = (fills) =>
+  renderHistory(
     "fills",
-    ["Time", "Market", "Side", "Price", "Quantity", "Profit", "Fee"],
-    fills
-      .toReversed()
-      .map((/** @type {any} */ fill) => [
-        fill.side,
-        formatTime(fill.time),
-        fill.symbol,
-        fill.side,
-        fill.price,
-        fill.qty,
-        fill.realizedPnl,
-        fill.commission,
-      ]),
+    ["Time", "Market", "Side", "Price", "Quantity", "Cause", "Profit", "Fee"],
+    fills.map((fill) => [
+      fill.side,
+      formatTime(fill.time),
+      fill.symbol,
+      fill.side,
+      fill.price,
+      fill.qty,
+      fill.orderId === 0 ? "liquidation or deleveraging" : `order ${fill.orderId}`,
+      fill.realizedPnl,
+      fill.commission,
+    ]),
   );
-  const changes = await callSigned("GET /fapi/v1/income", { limit: HISTORY_LENGTH });
-  renderTable(
-    "income",
+
+/** @param {string} id @param {import("./api.js").Parameters} filter */
+async function loadCashChanges(id, filter) {
+  const changes = await callSigned("GET /fapi/v1/income", { ...filter, limit: HISTORY_LENGTH + 1 });
+  renderHistory(
+    id,
     ["Time", "Kind", "Market", "Amount"],
-    changes
-      .toReversed()
-      .map((/** @type {any} */ change) => ["", formatTime(change.time), change.info, change.symbol, change.income]),
+    changes.map((/** @type {any} */ change) => [
+      "",
+      formatTime(change.time),
+      change.info,
+      change.symbol,
+      change.income,
+    ]),
   );
+}
+
+async function loadHistory() {
+  const symbol = getSymbol();
+  const fills = await callSigned("GET /fapi/v1/userTrades", { symbol, limit: HISTORY_LENGTH + 1 });
+  if (symbol === getSymbol()) renderFills(fills);
+  await loadCashChanges("transfers", { incomeType: "TRANSFER" });
+  await loadCashChanges("income", {});
 }
 
 /** A disabled field is not sent. */
 function showOrderFields() {
-  const { elements } = getElement("order");
-  const getField = (/** @type {string} */ name) => /** @type {HTMLInputElement} */ (elements.namedItem(name));
-  const type = getField("type").value;
+  const type = getField("order", "type").value;
   const hasTrigger = type.endsWith("_MARKET");
-  const hasQuantity = !(hasTrigger && getField("closePosition").checked);
+  const hasQuantity = !(hasTrigger && getField("order", "closePosition").checked);
   const isUsedByName = {
     price: type === "LIMIT",
     stopPrice: hasTrigger,
     closePosition: hasTrigger,
     quantity: hasQuantity,
-    reduceOnly: hasQuantity,
+    timeInForce: hasTrigger && hasQuantity,
+    reduceOnly: hasQuantity && !(hasTrigger && getField("order", "timeInForce").checked),
   };
   for (const [name, isUsed] of Object.entries(isUsedByName)) {
-    getField(name).disabled = !isUsed;
-    getField(name).parentElement?.toggleAttribute("hidden", !isUsed);
+    getField("order", name).disabled = !isUsed;
+    getField("order", name).parentElement?.toggleAttribute("hidden", !isUsed);
   }
+}
+
+/** Names the selected market, and removes all input and data that belonged to another. */
+function resetMarketForms() {
+  document.querySelectorAll(".symbol").forEach((element) => (element.textContent = getSymbol()));
+  getElement("order").reset();
+  showOrderFields();
+  showMarginTerms();
+  renderFills([]);
 }
 
 /** Call it once the account exists. Its stream only prompts a new read, so a missed event delays the page by one period. */
 export function startTrading() {
+  resetMarketForms();
   const refreshAccount = startRefresh("account", 3_000, loadAccount);
   const refreshHistory = startRefresh("history", 15_000, loadHistory);
   const refreshAll = () => Promise.all([refreshAccount(), refreshHistory()]);
@@ -146,13 +194,27 @@ export function startTrading() {
   );
   setInterval(() => createListenKey().catch(() => {}), LISTEN_KEY_RENEWAL_MS);
   requestEvents.addEventListener("settled", refreshAll);
-  getElement("market").addEventListener("change", refreshAll);
+  const restartMarket = () => {
+    resetMarketForms();
+    refreshAll();
+  };
+  getElement("market").addEventListener("change", restartMarket);
+  addEventListener("pageshow", ({ persisted }) => persisted && restartMarket());
 
   getElement("order").onchange = showOrderFields;
-  showOrderFields();
-  handleForm("order", (terms) => {
+  handleForm("order", async (terms) => {
     const label = `${terms.type} ${terms.side} ${terms.quantity ?? "all"} ${getSymbol()}`;
-    return placeOrder(label, { ...terms, symbol: getSymbol(), ...(terms.type === "LIMIT" && { timeInForce: "GTC" }) });
+    const reply = await placeOrder(label, {
+      ...terms,
+      symbol: getSymbol(),
+      ...(terms.type === "LIMIT" && { timeInForce: "GTC" }),
+    });
+    // A stop that can open a position is chosen for one order at a time.
+    if (reply && terms.stopPrice) {
+      getField("order", "timeInForce").checked = true;
+      showOrderFields();
+    }
+    return reply;
   });
   for (const [id, name] of [
     ["leverage", "leverage"],

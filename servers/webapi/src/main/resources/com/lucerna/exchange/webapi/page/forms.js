@@ -1,0 +1,89 @@
+// Turns input into actions: each intent into one action, with the values that the user saw.
+import { createButton, getElement } from "./elements.js";
+import { showFailure } from "./notices.js";
+
+const DOUBLE_CLICK_MS = 700;
+const DOUBLE_CLICK_RADIUS_PX = 30;
+/** @type {Set<string>} */
+const pendingButtonIds = new Set();
+
+/**
+ * Drops the second click of a double click on a button, whichever element is under the pointer by then. Enter and Space
+ * dispatch clicks too. The times are those of the input events, so a busy page does not lengthen the interval.
+ */
+export function suppressRepeatedClicks() {
+  /** @type {MouseEvent | undefined} */
+  let buttonClick;
+  const dropEvent = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  const filterClick = (/** @type {MouseEvent} */ click) => {
+    if (!click.isTrusted) return;
+    const isRepeat =
+      buttonClick &&
+      (click.detail > 1 ||
+        (click.timeStamp - buttonClick.timeStamp < DOUBLE_CLICK_MS &&
+          (click.detail === 0 ||
+            buttonClick.detail === 0 ||
+            Math.hypot(click.x - buttonClick.x, click.y - buttonClick.y) < DOUBLE_CLICK_RADIUS_PX)));
+    if (isRepeat) dropEvent(click);
+    else buttonClick = /** @type {Element} */ (click.target).closest("button") ? click : undefined;
+  };
+  addEventListener("click", filterClick, true);
+  addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && dropEvent(event), true);
+}
+
+/** Accepts a decimal point or comma, but no comma that could separate thousands. @param {string} text */
+function parseDecimal(text) {
+  const digits = text.trim();
+  if (/^[1-9]\d{0,2},\d{3}$/.test(digits)) {
+    throw new Error(`"${digits}" is ambiguous. Write ${digits.replace(",", "")} or ${digits.replace(",", ".")}.`);
+  }
+  if (!/^\d*[.,]?\d+$/.test(digits) || !/[1-9]/.test(digits)) {
+    throw new Error(`"${digits}" must be a positive number such as 1234.5, with no separator of thousands.`);
+  }
+  return digits.replace(",", ".");
+}
+
+/**
+ * A form takes no second submission until the first has an outcome. If `action` returns a reply, the form's decimal fields
+ * are cleared, unless the user has edited them meanwhile.
+ * @param {string} id @param {(values: any) => unknown} action
+ */
+export function handleForm(id, action) {
+  const form = getElement(id);
+  const button = /** @type {HTMLButtonElement} */ (form.querySelector("button"));
+  const submitValues = async () => {
+    const texts = Object.fromEntries(new FormData(form));
+    const fields = [...form.querySelectorAll("input")].filter((field) => field.inputMode === "decimal");
+    const decimals = fields.filter((field) => !field.disabled).map(({ name, value }) => [name, parseDecimal(value)]);
+    if (await action({ ...texts, ...Object.fromEntries(decimals) })) {
+      fields
+        .filter((field) => field.disabled || field.value === texts[field.name])
+        .forEach((field) => (field.value = ""));
+    }
+  };
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    button.disabled = true;
+    await showFailure(submitValues());
+    button.disabled = false;
+  };
+}
+
+/**
+ * The button's id holds what its action depends on, so that a table never keeps a button of another row. It stays disabled
+ * until the outcome, also if the table is rendered again.
+ * @param {string} label @param {string} id @param {() => Promise<unknown>} action
+ */
+export function createRowButton(label, id, action) {
+  const button = createButton(label, async () => {
+    pendingButtonIds.add(id);
+    button.disabled = true;
+    await showFailure(action());
+    pendingButtonIds.delete(id);
+    document.getElementById(id)?.removeAttribute("disabled");
+  });
+  return Object.assign(button, { id, disabled: pendingButtonIds.has(id) });
+}
