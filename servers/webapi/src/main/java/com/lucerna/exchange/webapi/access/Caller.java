@@ -139,6 +139,9 @@ public final class Caller {
             source = new OwnerSource(ownerId);
             input.setBudget(inputBudget);
             policy.connections().moveItem(source, channel);
+        } else {
+            // A proxy's connection serves many owners.
+            input.switchBudget(inputBudget);
         }
     }
 

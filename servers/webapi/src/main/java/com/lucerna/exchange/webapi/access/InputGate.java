@@ -21,6 +21,12 @@ public final class InputGate extends ChannelDuplexHandler {
     /** One TLS record. Each connection can send this much beyond its budget, and an owner may have thousands. */
     private static final int MAX_READ_BYTES = 16 << 10;
 
+    /**
+     * A connection that sends single small calls, such as cancels, is never paused for the debt of others. A flood of them soon
+     * fills the sockets, and then arrives in larger reads.
+     */
+    private static final int MAX_UNPACED_READ_BYTES = 2 << 10;
+
     private final Channel channel;
     private int pauseCount;
     private @Nullable InputBudget budget;
@@ -48,6 +54,11 @@ public final class InputGate extends ChannelDuplexHandler {
         endPacing();
     }
 
+    /** Charges later bytes to {@code newBudget}. A pause continues, or alternating keys would escape it. */
+    synchronized void switchBudget(InputBudget newBudget) {
+        budget = newBudget;
+    }
+
     synchronized void setBudgetIfAbsent(InputBudget newBudget) {
         budget = Objects.requireNonNullElse(budget, newBudget);
     }
@@ -61,7 +72,7 @@ public final class InputGate extends ChannelDuplexHandler {
 
     private synchronized void chargeBytes(int byteCount) {
         long pauseNs = budget == null ? 0 : budget.chargeBytes(byteCount, System.nanoTime());
-        if (pauseNs > 0 && pacingTimer == null) {
+        if (pauseNs > 0 && byteCount > MAX_UNPACED_READ_BYTES && pacingTimer == null) {
             pauseInput();
             pacingTimer = channel.eventLoop().schedule(this::endPacing, pauseNs, TimeUnit.NANOSECONDS);
         }

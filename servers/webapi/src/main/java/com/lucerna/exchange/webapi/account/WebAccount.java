@@ -112,7 +112,7 @@ public final class WebAccount {
     public void attachCaller(Caller caller) {
         FeedGroups.Group group = feed.findGroup();
         if (group != null) {
-            caller.attachOwner(group.ownerId, group.budgets.getInputBudget(keyId));
+            caller.attachOwner(group.ownerId, group.budgets.getInputBudget(feed.getScopes()));
         }
     }
 

@@ -41,6 +41,15 @@ class InputGateTest {
     }
 
     @Test
+    void aSmallCallIsNotPausedForTheDebtOfOtherConnections() {
+        budget.chargeBytes(20_000_000, System.nanoTime());
+
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[500]));
+
+        assertThat(channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
     void theBudgetFollowsTheRateLimit() {
         budget.setRateLimit(10_000);
         for (long timeMs = 0; timeMs < 2_000; timeMs++) {
