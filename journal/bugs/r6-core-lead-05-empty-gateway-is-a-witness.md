@@ -15,5 +15,4 @@ Until then the gateway counts as missing in a recovery, and stores no record tha
 
 **Tests.** `RecoveryEvidenceTest.emptyGatewayIsNoWitnessAfterHearingOnlyADeposedLeader` and `WitnessTest.emptyDiskIsIncompleteAndStoresNoExclusionUntilALeaderAnswersARead`.
 
-**A changed test.** With the new timing, `RelayTreeTest` counted a `GAP` of an `ACCOUNT` feed, which no relay carries. A trader of the paused gateway needed 500 ms to move, and the simulated operators
-hold those events for about 400 ms. Of the seeds 1 to 10, one failed that way before this change and three after it. The test now permits an `ACCOUNT` gap in the second after that pause, and still no other.
+With the new timing, `RelayTreeTest` showed [another bug](r6-feed-01-fills-overwrite-account-events.md).

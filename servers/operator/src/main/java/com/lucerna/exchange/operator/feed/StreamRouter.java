@@ -21,6 +21,10 @@ final class StreamRouter {
     private final StreamHistory marketHistory;
 
     private final StreamHistory privateHistory;
+
+    /** The copies of the fills, which must not overwrite the events of an account whose client is moving to another gateway. */
+    private final StreamHistory fillHistory;
+
     private final Int2ObjectHashMap<Stream> marketStreams = new Int2ObjectHashMap<>();
     private final AccountStreams accountStreams;
     private final ExpandableArrayBuffer fillRecord = new ExpandableArrayBuffer();
@@ -35,6 +39,7 @@ final class StreamRouter {
     StreamRouter(OperatorSettings settings) {
         marketHistory = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
         privateHistory = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
+        fillHistory = new StreamHistory(settings.feedHistoryBytes() / 2, settings.maxReplayRecordCount());
         accountStreams = new AccountStreams(privateHistory);
     }
 
@@ -54,6 +59,7 @@ final class StreamRouter {
         revocationPosition = skippedPosition;
         marketHistory.restartAfter(skippedPosition);
         privateHistory.restartAfter(skippedPosition);
+        fillHistory.restartAfter(skippedPosition);
         marketStreams.clear();
         accountStreams.clearStreams();
         fillStream = new Stream(0);
@@ -78,7 +84,7 @@ final class StreamRouter {
                 fillRecord.putBytes(0, outputs, offset, recordLength);
                 OutputRecord.putHeader(
                         fillRecord, 0, StreamKind.FILLS.value(), 0, recordLength - OutputRecord.HEADER_BYTES);
-                publishRecord(privateHistory, fillStream, fillRecord, 0, recordLength);
+                publishRecord(fillHistory, fillStream, fillRecord, 0, recordLength);
             }
         }
     }
@@ -105,8 +111,8 @@ final class StreamRouter {
     int startStream(
             FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition, boolean isPage) {
         Stream stream = getStream(kind, key);
-        StreamHistory history = kind == StreamKind.MARKET ? marketHistory : privateHistory;
         boolean isFills = kind == StreamKind.FILLS;
+        StreamHistory history = kind == StreamKind.MARKET ? marketHistory : isFills ? fillHistory : privateHistory;
         replayAddresses.clear();
         long firstSequence = isFills ? 0 : fromSequence;
         long heldPosition = isFills && fromSequence > 0 ? fromSequence - 1 : afterPosition;

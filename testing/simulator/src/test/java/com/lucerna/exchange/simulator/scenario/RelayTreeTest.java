@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.OutputRecord;
-import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
@@ -25,9 +24,6 @@ class RelayTreeTest {
     private final Set<String> servedByOperators = new TreeSet<>();
     private final Set<String> servedByRelays = new TreeSet<>();
     private int gapCount;
-
-    /** A trader of the paused gateway can need 500 ms to move, and the simulated operators hold account events for about 400 ms. */
-    private boolean areTradersMoving;
 
     @Test
     void operatorsSendMarketEventsToTwoGatewaysAndAFailedRelayCausesNoGap() {
@@ -49,9 +45,7 @@ class RelayTreeTest {
             assertThat(servedByRelays).hasSizeGreaterThan(2);
 
             Runnable resume = simulation.gateways.get(0).pause();
-            areTradersMoving = true;
             simulation.runForMs(1_000);
-            areTradersMoving = false;
             Runnable restart = simulation.gateways.get(1).kill();
             simulation.runForMs(1_000);
             assertThat(servedByOperators).hasSizeGreaterThan(2);
@@ -69,9 +63,7 @@ class RelayTreeTest {
     private void observeFrame(Host source, Host target, DirectBuffer buffer, int offset, int length) {
         Frame frame = new Frame().wrap(buffer, offset, length);
         if (frame.getTemplateId() == SubscriptionReplyDecoder.TEMPLATE_ID) {
-            SubscriptionReplyDecoder reply = frame.decode(new SubscriptionReplyDecoder());
-            boolean isGapAllowed = areTradersMoving && reply.feed() == FeedKind.ACCOUNT;
-            gapCount += reply.status() == SubscriptionStatus.GAP && !isGapAllowed ? 1 : 0;
+            gapCount += frame.decode(new SubscriptionReplyDecoder()).status() == SubscriptionStatus.GAP ? 1 : 0;
         } else if (frame.getTemplateId() == StreamRecordsDecoder.TEMPLATE_ID) {
             int recordOffset =
                     frame.decode(new StreamRecordsDecoder()).limit() + StreamRecordsDecoder.recordsHeaderLength();
