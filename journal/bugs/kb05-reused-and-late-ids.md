@@ -2,7 +2,7 @@
 
 State: fixed.
 
-The reply to a retry now has `isRetry`. A finite retention is inherent, and the guarantees state it.
+The reply to a retry now has `isRetry`. For orders a finite retention is inherent, and the guarantees state it. The ids of withdrawals and transfers are [permanent](r6-k11-late-retry-moves-cash-again.md).
 
 This was a documented limit, and an independent model tester showed both halves on real processes.
 

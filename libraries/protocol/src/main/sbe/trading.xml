@@ -359,7 +359,7 @@
   </sbe:message>
 
   <!-- Moves cash to an isolated position, or with a negative amount from it. The Result value is the position's cash.
-       An optional clientTransferId works as in Transfer, and shares its ids. -->
+       An optional clientTransferId works as in Transfer. -->
   <sbe:message name="AdjustMargin" id="43" sinceVersion="4">
     <field name="marketId" id="1" type="uint16"/>
     <field name="amount" id="2" type="int64"/>
@@ -386,7 +386,8 @@
     <field name="keyId" id="1" type="int32"/>
   </sbe:message>
   <!-- Needs the manage scope. Moves withdrawable cash between two accounts of the owner. The Result value numbers the owner's
-       transfers. For 10 minutes, a repeat of an optional clientTransferId moves nothing. -->
+       transfers. A repeat of an optional clientTransferId moves nothing and gets the first outcome, also a rejection. An id that
+       starts with "tmp-" is kept for 10 minutes, and any other without a time limit. Each kind of command has its own ids. -->
   <sbe:message name="Transfer" id="47" sinceVersion="4">
     <field name="sourceAccountId" id="1" type="int32"/>
     <field name="targetAccountId" id="2" type="int32"/>
@@ -424,7 +425,8 @@
   <!-- Takes the place of Withdraw, Transfer, CreateKey and DeleteKey for an account with an owner key, whose session sends it.
        signature covers the text of OwnerStatement. nonce is a Unix time in milliseconds, within 60 s of the log time and above
        the last one; a repeat of the last request gets its Result again. accountId is the source of a transfer or the account of
-       a new key, and targetId the target account or the key to revoke. A new key's publicKey may be zeros. The gateway sets minId. -->
+       a new key, and targetId the target account or the key to revoke. A new key's publicKey may be zeros. The gateway sets minId.
+       Only a transfer may have a clientTransferId, which works as in Transfer and is not signed. Without one, send version 4. -->
   <sbe:message name="OwnerRequest" id="67" sinceVersion="4">
     <field name="minId" id="1" type="int32"/>
     <field name="ownerId" id="2" type="int32"/>
@@ -437,8 +439,9 @@
     <field name="publicKey" id="9" type="Bytes32"/>
     <field name="ownerKey" id="10" type="Bytes32"/>
     <field name="signature" id="11" type="Signature"/>
+    <data name="clientTransferId" id="12" type="ShortText" sinceVersion="5"/>
   </sbe:message>
-  <!-- Withdraw, but for 10 minutes a repeat of clientTransferId debits nothing. It shares these ids with Transfer. -->
+  <!-- Withdraw, with a clientTransferId that works as in Transfer. -->
   <sbe:message name="WithdrawOnce" id="68" sinceVersion="4">
     <field name="amount" id="1" type="int64"/>
     <data name="clientTransferId" id="2" type="ShortText"/>

@@ -246,7 +246,7 @@ public final class Commands {
     /**
      * Moves {@code amount} cash units to an isolated position, or a negative one from it. The result's value is the position's cash.
      *
-     * @param clientTransferId unless it is empty, a repeat from any session within 10 minutes moves nothing
+     * @param clientTransferId unless it is empty, a repeat from any session moves nothing, and gets the first outcome
      */
     public Commands adjustMargin(int marketId, long amount, String clientTransferId) {
         return append(list.begin(new AdjustMarginEncoder())
@@ -266,7 +266,7 @@ public final class Commands {
         return append(list.begin(new WithdrawEncoder()).amount(amount));
     }
 
-    /** As {@link #withdraw}, but a repeat of {@code clientTransferId} from any session within 10 minutes debits nothing. Needs rules version 5. */
+    /** As {@link #withdraw}, but a repeat of {@code clientTransferId} from any session gets the first outcome. Needs rules version 5. */
     public Commands withdrawOnce(long amount, String clientTransferId) {
         return append(list.begin(new WithdrawOnceEncoder())
                 .amount(amount)
@@ -295,7 +295,7 @@ public final class Commands {
     /**
      * Moves {@code amount} withdrawable cash units between two accounts of the owner. Needs the manage scope.
      *
-     * @param clientTransferId unless it is empty, a repeat from any session within 10 minutes moves nothing
+     * @param clientTransferId unless it is empty, a repeat from any session moves nothing, and gets the first outcome
      */
     public Commands transferCash(int sourceAccountId, int targetAccountId, long amount, String clientTransferId) {
         return append(list.begin(new TransferEncoder())

@@ -130,7 +130,7 @@ public final class ExchangeSession {
             }
             scheduleFlush();
             // Reads the clock, because a submit may be the thread's first action after a pause.
-            long expiresAtMs = clock.encodeExpiry(group.readClockMs(), options.requestLifetimeMs());
+            long expiresAtMs = clock.encodeExpiry(group.readSubmitTimeMs(), options.requestLifetimeMs());
             return requests.appendBatch(list, expiresAtMs, group.getNowMs());
         } finally {
             list.clear();

@@ -2,6 +2,9 @@ package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OwnerStatement;
 import com.lucerna.exchange.protocol.sbe.OwnerAction;
@@ -21,22 +24,32 @@ public record OwnerRequest(
         int targetId,
         long amount,
         Set<Scope> scopes,
-        @Nullable VerifyingKey publicKey) {
+        @Nullable VerifyingKey publicKey,
+        String clientTransferId) {
+    private static final int VERSION_WITHOUT_CLIENT_ID = 4;
+
     public static OwnerRequest withdrawCash(long amount) {
-        return new OwnerRequest(OwnerAction.WITHDRAW, 0, 0, amount, Set.of(), null);
+        return new OwnerRequest(OwnerAction.WITHDRAW, 0, 0, amount, Set.of(), null, "");
     }
 
     public static OwnerRequest transferCash(int sourceAccountId, int targetAccountId, long amount) {
-        return new OwnerRequest(OwnerAction.TRANSFER, sourceAccountId, targetAccountId, amount, Set.of(), null);
+        return transferCash(sourceAccountId, targetAccountId, amount, "");
+    }
+
+    /** A retry with this {@code clientTransferId} gets the first outcome, whatever its nonce. An id needs rules version 6. */
+    public static OwnerRequest transferCash(
+            int sourceAccountId, int targetAccountId, long amount, String clientTransferId) {
+        return new OwnerRequest(
+                OwnerAction.TRANSFER, sourceAccountId, targetAccountId, amount, Set.of(), null, clientTransferId);
     }
 
     /** Without {@code publicKey}, {@link ExchangeClient#getCreatedKey} returns the key's secret. */
     public static OwnerRequest createKey(int accountId, Set<Scope> scopes, @Nullable VerifyingKey publicKey) {
-        return new OwnerRequest(OwnerAction.CREATE_KEY, accountId, 0, 0, scopes, publicKey);
+        return new OwnerRequest(OwnerAction.CREATE_KEY, accountId, 0, 0, scopes, publicKey, "");
     }
 
     public static OwnerRequest revokeKey(int keyId) {
-        return new OwnerRequest(OwnerAction.REVOKE_KEY, 0, keyId, 0, Set.of(), null);
+        return new OwnerRequest(OwnerAction.REVOKE_KEY, 0, keyId, 0, Set.of(), null, "");
     }
 
     /** Returns the command. {@code signer} returns the signature of the text that it is given. */
@@ -46,8 +59,7 @@ public record OwnerRequest(
             VerifyingKey ownerKey,
             long nonce,
             Function<byte[], Ed25519Signature> signer) {
-        var commands = new Commands();
-        OwnerRequestEncoder request = commands.getList()
+        OwnerRequestEncoder request = new MessageWriter()
                 .begin(new OwnerRequestEncoder())
                 .ownerId(ownerId)
                 .nonce(nonce)
@@ -64,7 +76,17 @@ public record OwnerRequest(
                 new OwnerRequestDecoder(), request.buffer(), request.offset() - Messages.HEADER_BYTES);
         byte[] signature =
                 signer.apply(OwnerStatement.encodeRequest(exchangeId, fields)).toBytes();
-        commands.getList().end(request.putSignature(signature, 0, signature.length));
+        request.putSignature(signature, 0, signature.length)
+                .clientTransferId(
+                        WireFields.checkText("clientTransferId", clientTransferId, Limits.MAX_CLIENT_ORDER_ID_LENGTH));
+        int offset = request.offset() - Messages.HEADER_BYTES;
+        int length = MessageVersions.downgradeMessage(
+                request.buffer(),
+                offset,
+                MessageWriter.getMessageLength(request),
+                clientTransferId.isEmpty() ? VERSION_WITHOUT_CLIENT_ID : MessageVersions.LATEST);
+        var commands = new Commands();
+        commands.getList().append(request.buffer(), offset, length);
         return commands;
     }
 }

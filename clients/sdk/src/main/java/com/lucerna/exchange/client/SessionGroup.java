@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.EpochClock;
@@ -22,6 +23,8 @@ public final class SessionGroup implements Agent {
     /** The longest time that the thread may take to read what has arrived during a stall. */
     private static final long MAX_CATCH_UP_MS = 1_000;
 
+    private static final long NO_SUBMIT_TIME = Long.MIN_VALUE;
+
     final ConnectionContext context;
     final EventBacklogs eventBacklogs = new EventBacklogs(this);
     private final Network network;
@@ -32,6 +35,7 @@ public final class SessionGroup implements Agent {
     private final PriorityQueue<DelayedTask> delayedTasks =
             new PriorityQueue<>(Comparator.comparingLong(DelayedTask::dueMs));
     private long nowNs;
+    private long submitTimeMs = NO_SUBMIT_TIME;
     private long roundStartMs;
     private long previousRoundStartMs;
     private long polledUntilMs;
@@ -176,6 +180,21 @@ public final class SessionGroup implements Agent {
     /** Returns the time since which a frame of this duty cycle may have waited for the thread. */
     long getStallStartMs() {
         return stallStartMs;
+    }
+
+    /** Runs {@code action}, and starts the lifetime of each command that it submits now. A pause of the thread within it counts. */
+    public <T> T runWithSubmitTime(Supplier<T> action) {
+        long outerSubmitTimeMs = submitTimeMs;
+        submitTimeMs = readClockMs();
+        try {
+            return action.get();
+        } finally {
+            submitTimeMs = outerSubmitTimeMs;
+        }
+    }
+
+    long readSubmitTimeMs() {
+        return submitTimeMs == NO_SUBMIT_TIME ? readClockMs() : submitTimeMs;
     }
 
     /** Returns the present time, on the clock of {@link #getNowMs()}. */

@@ -54,7 +54,7 @@ public final class TraderKey {
 
     /**
      * Signs a request of an owner key. The exchange executes requests only in the order of signing, and within 60 s of this host's
-     * clock. Until the next one executes, a repeat from any session gets the first result.
+     * clock. For 10 minutes, and until the next one executes, a repeat from any session gets the first result.
      */
     public Commands signRequest(OwnerRequest request) {
         long nonce = lastNonce.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));

@@ -362,6 +362,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V5;
     }
 
+    /** A client transfer id keeps its first outcome, also a rejection, without a time limit. So does a stale nonce. */
+    public boolean keepsTransferOutcomes() {
+        return version >= RulesVersion.V6;
+    }
+
     // Liquidation
 
     public boolean firesStopsBeforeLiquidation() {

@@ -10,6 +10,10 @@ public final class Limits {
     public static final int MAX_COMMAND_LIST_BYTES = 32_000;
 
     public static final int MAX_CLIENT_ORDER_ID_LENGTH = 36;
+
+    /** The outcome of a client transfer id with this prefix is kept for 10 minutes, and that of any other without a time limit. */
+    public static final String TEMPORARY_TRANSFER_ID_PREFIX = "tmp-";
+
     public static final int MAX_SHARDS_PER_GATEWAY = 16;
     /** The slots from here to those for market data are the web API's. Its clients retry by client order id. */
     public static final int FIRST_WEB_SLOT = 256;

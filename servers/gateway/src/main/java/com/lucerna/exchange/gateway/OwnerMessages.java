@@ -53,7 +53,7 @@ final class OwnerMessages {
             if (templateId == CreateKeyEncoder.TEMPLATE_ID && blockLength == CreateKeyEncoder.BLOCK_LENGTH) {
                 new CreateKeyEncoder().wrap(buffer, blockOffset).minId(minKeyId);
             } else if (templateId == OwnerRequestEncoder.TEMPLATE_ID
-                    && blockLength == OwnerRequestEncoder.BLOCK_LENGTH) {
+                    && blockLength >= OwnerRequestEncoder.BLOCK_LENGTH) {
                 new OwnerRequestEncoder().wrap(buffer, blockOffset).minId(minKeyId);
             } else if (templateId == CreateSubAccountEncoder.TEMPLATE_ID
                     && blockLength == CreateSubAccountEncoder.BLOCK_LENGTH) {
@@ -157,7 +157,7 @@ final class OwnerMessages {
 
     /** Returns whether the command is an {@code OwnerRequest} that revokes a key. */
     static boolean isRevocation(DirectBuffer buffer, int offset, int length) {
-        return length == Messages.HEADER_BYTES + OwnerRequestDecoder.BLOCK_LENGTH
+        return length >= Messages.HEADER_BYTES + OwnerRequestDecoder.BLOCK_LENGTH
                 && buffer.getByte(offset + Messages.HEADER_BYTES + OwnerRequestDecoder.actionEncodingOffset())
                         == OwnerAction.REVOKE_KEY.value();
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -135,13 +136,58 @@ class OwnerKeyScenarioTest {
 
         depositForOwner(3, OWNER_ID, OWNER_KEY);
         assertThat(sendAsOwner(excessive).code()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
-        assertThat(sendAsOwner(first).code()).isEqualTo(ResultCode.STALE_NONCE);
+        assertThat(sendAsOwner(first).isRetry()).isEqualTo(Flag.YES);
         EncodedMessage delayed = signWithdrawal(1);
         driver.advanceTime(61_000);
         assertThat(sendAsOwner(delayed).code()).isEqualTo(ResultCode.STALE_NONCE);
         lastNonce = driver.getTimeMs() + 61_000;
         assertThat(sendAsOwner(signWithdrawal(1)).code()).isEqualTo(ResultCode.STALE_NONCE);
+        driver.advanceTimeWithoutOutage(600_000);
+        assertThat(sendAsOwner(first).code()).isEqualTo(ResultCode.STALE_NONCE);
         assertThat(driver.queryAccount(OWNER_ID).withdrawnTotal()).isEqualTo(10);
+    }
+
+    @Test
+    void aStaleNonceStaysStaleWhenTheClockReachesIt() {
+        EncodedMessage past = signWithdrawal(1);
+        driver.setClockOffsets(0, 3_600_000);
+        assertThat(sendAsOwner(past).code()).isEqualTo(ResultCode.STALE_NONCE);
+        driver.setClockOffsets(0, 0);
+        assertThat(sendAsOwner(past).code()).isEqualTo(ResultCode.STALE_NONCE);
+
+        lastNonce = driver.getTimeMs() + 700_000;
+        EncodedMessage future = signWithdrawal(2);
+        assertThat(sendAsOwner(future).code()).isEqualTo(ResultCode.STALE_NONCE);
+        driver.advanceTimeWithoutOutage(700_000);
+        assertThat(sendAsOwner(future).code()).isEqualTo(ResultCode.STALE_NONCE);
+        assertThat(sendAsOwner(signWithdrawal(4)).value()).isEqualTo(4);
+    }
+
+    @Test
+    void aTransferThatIsSignedAgainMovesCashOnceForItsClientId() {
+        int subAccountId =
+                (int) sendAsOwner(OwnerCommands.encodeCreateSubAccount("a", 0)).value();
+        BiFunction<Long, String, EncodedMessage> signTransfer = (amount, clientId) -> OwnerCommands.signOwnerRequest(
+                OWNER_ID,
+                ++lastNonce,
+                OwnerAction.TRANSFER,
+                clientId,
+                request -> request.accountId(OWNER_ID).targetId(subAccountId).amount(amount));
+        EncodedMessage delayed = signTransfer.apply(5L, "t");
+        assertThat(sendAsOwner(signTransfer.apply(5L, "t")).value()).isEqualTo(1);
+        assertThat(sendAsOwner(delayed).code()).isEqualTo(ResultCode.STALE_NONCE);
+        ResultDecoder retry = sendAsOwner(signTransfer.apply(5L, "t"));
+        assertThat(List.of(retry.code(), retry.value(), retry.isRetry()))
+                .isEqualTo(List.of(ResultCode.OK, 1L, Flag.YES));
+        assertThat(sendAsOwner(signTransfer.apply(6L, "t")).code()).isEqualTo(ResultCode.ALREADY_EXISTS);
+        assertThat(sendAsOwner(signTransfer.apply(6L, "a b")).code()).isEqualTo(ResultCode.INVALID_PARAMETER);
+
+        assertThat(sendAsOwner(signTransfer.apply(CASH, "u")).code()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        depositForOwner(3, OWNER_ID, OWNER_KEY);
+        assertThat(sendAsOwner(signTransfer.apply(CASH, "u")).code()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        executor.setRulesVersion(RulesVersion.V5);
+        assertThat(sendAsOwner(signTransfer.apply(5L, "v")).code()).isEqualTo(ResultCode.MALFORMED);
+        assertThat(driver.queryAccount(subAccountId).cash()).isEqualTo(5);
     }
 
     @Test

@@ -91,7 +91,8 @@ final class OwnerScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void movesNothingForARepeatedClientIdUntilItExpires() {
+    void movesNothingForARepeatedClientIdUntilItExpiresUnderRulesVersion5() {
+        executor.setRulesVersion(RulesVersion.V5);
         long number = sendAsManager(encodeTransfer(A, FIRST, 5, "t")).value();
         ResultDecoder repeat = sendAsManager(encodeTransfer(A, FIRST, 5, "t"));
         assertThat(List.<Object>of(repeat.code(), repeat.isRetry(), repeat.value()))
@@ -113,7 +114,7 @@ final class OwnerScenarioTest extends ScenarioSupport {
                 driver.executeInputs(Inputs.encodeMemoryPressure(), driver.encodeNextRequests(MANAGER_KEY, transfers));
         assertThat(Output.selectMessages(outputs, ResultDecoder.class))
                 .extracting(ResultDecoder::code)
-                .containsExactly(ResultCode.OK, ResultCode.LIMIT_EXCEEDED, ResultCode.OK, ResultCode.OK);
+                .containsExactly(ResultCode.OK, ResultCode.NOT_EXECUTED, ResultCode.OK, ResultCode.OK);
     }
 
     @Test

@@ -81,7 +81,10 @@ public final class MarginCommand implements Subcommand {
         @Parameters(index = "1", paramLabel = "AMOUNT", converter = OrderCommand.PositiveDecimalConverter.class)
         private BigDecimal amount = BigDecimal.ZERO;
 
-        @Option(names = "--client-id", paramLabel = "TEXT", description = "A repeat within 10 minutes moves nothing.")
+        @Option(
+                names = "--client-id",
+                paramLabel = "TEXT",
+                description = "A repeat moves nothing, and gets the first outcome.")
         private String clientTransferId = "";
 
         final int adjustMargin(ExchangeClient client, int sign) {

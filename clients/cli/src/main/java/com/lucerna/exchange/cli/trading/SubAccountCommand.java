@@ -9,8 +9,6 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.client.OwnerState;
 import com.lucerna.exchange.config.Subcommand;
-import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.math.BigDecimal;
@@ -83,19 +81,16 @@ public final class SubAccountCommand implements Subcommand {
         @Option(
                 names = "--client-id",
                 paramLabel = "ID",
-                description = "Makes a repeat within 10 minutes move nothing.")
+                description = "A repeat moves nothing, and gets the first outcome.")
         private String clientTransferId = "";
 
         @Override
         int runOwnerCommand(ExchangeClient client, OwnerState owner) {
-            if (Limits.isOwnerKeyId(getKeyId()) && !clientTransferId.isEmpty()) {
-                throw new UserInputException("--client-id does not apply to an owner key");
-            }
             int sourceId = resolveAccount(owner, source);
             int targetId = resolveAccount(owner, target);
             long cashUnits = Decimals.toCashUnits(amount);
             CommandResult result = client.execute(selectCommand(
-                    OwnerRequest.transferCash(sourceId, targetId, cashUnits),
+                    OwnerRequest.transferCash(sourceId, targetId, cashUnits, clientTransferId),
                     new Commands().transferCash(sourceId, targetId, cashUnits, clientTransferId)));
             return reportResult(
                     result,
@@ -106,7 +101,12 @@ public final class SubAccountCommand implements Subcommand {
         String explainRejection(CommandResult result) {
             return switch (result.code()) {
                 case INVALID_PARAMETER -> "; SOURCE and TARGET must differ, and --client-id must have no space";
-                case ALREADY_EXISTS -> "; transfer=" + result.value() + " has this --client-id and other terms";
+                case ALREADY_EXISTS ->
+                    "; an earlier request has this --client-id, and "
+                            + (result.value() == 0
+                                    ? "this one moved nothing"
+                                    : "made transfer=" + result.value() + " with other terms");
+                case MALFORMED -> "; --client-id with an owner key needs rules version 6";
                 default -> super.explainRejection(result);
             };
         }

@@ -153,6 +153,9 @@ public final class ExchangeState implements Cloneable {
             if (!new Rules(rulesVersion).freesIdleSessions()) {
                 sessions.clearDisconnectTimes();
             }
+            if (rules.keepsTransferOutcomes() && !new Rules(rulesVersion).keepsTransferOutcomes()) {
+                idempotency.downgradeTransfers();
+            }
             if (rules.storesListenKeys() && !new Rules(rulesVersion).storesListenKeys()) {
                 LegacyListenKeys.exportRegisters(this);
             }

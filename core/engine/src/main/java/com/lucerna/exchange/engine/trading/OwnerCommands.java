@@ -6,8 +6,6 @@ import static com.lucerna.exchange.engine.trading.market.InvalidParameterExcepti
 import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
-import com.lucerna.exchange.engine.state.IdempotencyRecord;
-import com.lucerna.exchange.engine.state.IdempotencyTable;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.Owners;
 import com.lucerna.exchange.engine.state.RiskControlRecord;
@@ -38,7 +36,6 @@ import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The commands with which an owner manages its sub-accounts, keys and risk controls. */
@@ -53,6 +50,7 @@ final class OwnerCommands {
     private final CommandResult result;
     private final ApiKeys keys;
     private final OwnerKeys ownerKeys;
+    private final TransferOutcomes outcomes;
 
     OwnerCommands(ExchangeState state, ExecutionContext context, ApiKeys keys, OwnerKeys ownerKeys) {
         this.ownerKeys = ownerKeys;
@@ -63,6 +61,7 @@ final class OwnerCommands {
         ledger = context.ledger;
         remover = context.remover;
         result = context.result;
+        outcomes = new TransferOutcomes(state, result);
     }
 
     /** Handles a well-formed command whose scope the session has. */
@@ -85,10 +84,9 @@ final class OwnerCommands {
                 case WithdrawOnceDecoder.TEMPLATE_ID -> {
                     WithdrawOnceDecoder command = input.wrapDecoder(new WithdrawOnceDecoder(), message);
                     checkField(WithdrawOnceDecoder.clientTransferIdId(), input.loadClientOrderId(message) != NO_RECORD);
-                    yield executeOnce(
+                    yield outcomes.executeOnce(
                             ownerId,
                             message,
-                            command.clientTransferIdLength(),
                             () -> ledger.withdrawCash(state.accounts.getAccount(ownerId), command.amount(), result));
                 }
                 case DeleteKeyDecoder.TEMPLATE_ID ->
@@ -150,15 +148,19 @@ final class OwnerCommands {
 
     private ResultCode transferCash(int ownerId, long message) {
         TransferDecoder command = input.wrapDecoder(new TransferDecoder(), message);
-        if (!owners.ownsAccount(ownerId, command.sourceAccountId())
-                || !owners.ownsAccount(ownerId, command.targetAccountId())) {
+        boolean ownsAccounts = owners.ownsAccount(ownerId, command.sourceAccountId())
+                && owners.ownsAccount(ownerId, command.targetAccountId());
+        if (!ownsAccounts && !state.getRules().keepsTransferOutcomes()) {
             return ResultCode.UNKNOWN_ACCOUNT;
         }
         checkField(TransferDecoder.targetAccountIdId(), command.targetAccountId() != command.sourceAccountId());
         int idLength = command.clientTransferIdLength();
         checkField(
                 TransferDecoder.clientTransferIdId(), idLength == 0 || input.loadClientOrderId(message) != NO_RECORD);
-        return executeOnce(ownerId, message, idLength, () -> {
+        return outcomes.executeOnce(ownerId, message, () -> {
+            if (!ownsAccounts) {
+                return ResultCode.UNKNOWN_ACCOUNT;
+            }
             ResultCode code = ledger.transferCash(
                     state.accounts.getAccount(command.sourceAccountId()),
                     state.accounts.getAccount(command.targetAccountId()),
@@ -178,31 +180,7 @@ final class OwnerCommands {
             result.setInvalidFieldId(AdjustMarginDecoder.clientTransferIdId());
             return ResultCode.INVALID_PARAMETER;
         }
-        return executeOnce(accountId, message, idLength, () -> marginCommands.adjustMargin(accountId, command));
-    }
-
-    /** Runs {@code action} unless the client id that ends {@code message} has had a success, whose result it then repeats. */
-    private ResultCode executeOnce(int ownerId, long message, int idLength, Supplier<ResultCode> action) {
-        long idHash = IdempotencyTable.hashRequest(WireFields.getTail(message) + Byte.BYTES, idLength);
-        long requestHash = IdempotencyTable.hashRequest(message, WireFields.ITEM_LENGTH.get(message));
-        long entry = state.idempotency.findTransfer(ownerId, idHash);
-        if (entry != NO_RECORD) {
-            result.setValue(IdempotencyRecord.TRANSFER_NUMBER.get(entry));
-            if (IdempotencyRecord.REQUEST_HASH.get(entry) != requestHash) {
-                return ResultCode.ALREADY_EXISTS;
-            }
-            result.setRetryFlag(Flag.YES);
-            return ResultCode.OK;
-        }
-        if (state.idempotency.isFull()
-                || (idLength > 0 && !state.idempotency.hasRoomForOrderlessEntry(ownerId, state.hasMemoryPressure))) {
-            return ResultCode.LIMIT_EXCEEDED;
-        }
-        ResultCode code = action.get();
-        if (code == ResultCode.OK && idLength > 0) {
-            state.idempotency.addTransfer(ownerId, idHash, requestHash, result.getValue());
-        }
-        return code;
+        return outcomes.executeOnce(accountId, message, () -> marginCommands.adjustMargin(accountId, command));
     }
 
     private ResultCode setTradingState(int ownerId, SetTradingStateDecoder command) {

@@ -4,6 +4,8 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.IdempotencyTable;
+import com.lucerna.exchange.engine.state.IdempotencyTable.TransferKey;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.PublicKeyRecord;
@@ -14,6 +16,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.OwnerStatement;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.OwnerAction;
 import com.lucerna.exchange.protocol.sbe.OwnerDepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -31,17 +34,21 @@ final class OwnerKeys {
             | KeyRecord.RISK_SCOPE
             | KeyRecord.MANAGE_SCOPE;
     private static final long MAX_NONCE_DISTANCE_MS = 60_000;
+    /** The namespace of the signed texts in the idempotency table. No message has this template id. */
+    private static final int STATEMENT_NAMESPACE = 0xFFFF;
 
     private final ExchangeState state;
     private final ExecutionContext context;
     private final SignatureVerifier verifier;
     private final ApiKeys keys;
+    private final TransferOutcomes outcomes;
 
     OwnerKeys(ExchangeState state, ExecutionContext context, SignatureVerifier verifier, ApiKeys keys) {
         this.state = state;
         this.context = context;
         this.verifier = verifier;
         this.keys = keys;
+        outcomes = new TransferOutcomes(state, context.result);
     }
 
     /** Handles a well-formed OwnerDepositInput, whose block starts with that of a DepositInput. */
@@ -69,21 +76,62 @@ final class OwnerKeys {
         if (record == NO_RECORD || !isSigned(request, PublicKeyRecord.PUBLIC_KEY.get(record))) {
             return ResultCode.BAD_SIGNATURE;
         }
+        boolean hasClientId = request.clientTransferIdLength() > 0;
+        if (hasClientId
+                && (request.action() != OwnerAction.TRANSFER
+                        || context.input.loadClientOrderId(message) == NO_RECORD)) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        boolean keepsOutcomes = state.getRules().keepsTransferOutcomes();
+        var key = new TransferKey(ownerId, STATEMENT_NAMESPACE, hashStatement(request));
+        ResultCode code = keepsOutcomes ? outcomes.repeatOutcome(key, key.idHash()) : null;
+        if (code != null) {
+            return code;
+        }
         int signaturePrefix = request.buffer()
                 .getInt(request.offset() + OwnerRequestDecoder.signatureEncodingOffset(), ByteOrder.LITTLE_ENDIAN);
         if (request.nonce() <= PublicKeyRecord.LAST_NONCE.get(record)) {
             return answerRepeat(record, request.nonce(), signaturePrefix);
         }
         if (Math.abs(request.nonce() - RuleClocks.getLatestMs(state.global)) > MAX_NONCE_DISTANCE_MS) {
-            return ResultCode.STALE_NONCE;
+            // The clock can still reach the nonce, so the rejection is final only if it is stored.
+            return !keepsOutcomes
+                            || outcomes.tryStoreOutcome(
+                                    key, key.idHash(), ResultCode.STALE_NONCE, /* isPermanent= */ true)
+                    ? ResultCode.STALE_NONCE
+                    : ResultCode.NOT_EXECUTED;
         }
-        ResultCode code = executeAction(session, request);
+        code = hasClientId
+                ? outcomes.executeOnce(ownerId, message, hashTransferTerms(request), () -> transferCash(request))
+                : executeAction(session, request);
+        if (code == ResultCode.NOT_EXECUTED) {
+            return code;
+        }
+        if (keepsOutcomes) {
+            // Without this entry the nonce still prevents a second execution.
+            outcomes.tryStoreOutcome(key, key.idHash(), code, /* isPermanent= */ false);
+        }
         state.sessions.publicKeys.prepareWrite(record);
         PublicKeyRecord.LAST_NONCE.set(record, request.nonce());
         PublicKeyRecord.LAST_SIGNATURE_PREFIX.set(record, signaturePrefix);
         PublicKeyRecord.LAST_CODE.set(record, code.value());
         PublicKeyRecord.LAST_VALUE.set(record, context.result.getValue());
         return code;
+    }
+
+    /** Snapshots hold the results of this function and the next, so they are part of the rules. */
+    private long hashStatement(OwnerRequestDecoder request) {
+        long hash = 0;
+        for (byte character : OwnerStatement.encodeRequest(state.readGenesis().getExchangeId(), request)) {
+            hash = IdempotencyTable.mixTerm(hash, character);
+        }
+        return hash;
+    }
+
+    /** A retry may have another nonce and signature. */
+    private static long hashTransferTerms(OwnerRequestDecoder request) {
+        long hash = IdempotencyTable.mixTerm(OwnerRequestDecoder.TEMPLATE_ID, request.accountId());
+        return IdempotencyTable.mixTerm(IdempotencyTable.mixTerm(hash, request.targetId()), request.amount());
     }
 
     private boolean isSigned(OwnerRequestDecoder request, byte[] ownerKey) {

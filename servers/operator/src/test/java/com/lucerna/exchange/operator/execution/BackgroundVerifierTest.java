@@ -34,7 +34,8 @@ class BackgroundVerifierTest {
                     .nonce(7)
                     .amount(amount)
                     .putOwnerKey(publicKey, 0, publicKey.length)
-                    .putSignature(signature, 0, signature.length));
+                    .putSignature(signature, 0, signature.length)
+                    .clientTransferId(""));
             inputs.end(inputs.begin(new RequestsInputEncoder())
                     .putCommands(commands.getBuffer(), 0, commands.getLength()));
         }

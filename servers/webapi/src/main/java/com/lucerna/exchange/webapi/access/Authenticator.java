@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.Hmac;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.ReceiveWindow;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
@@ -22,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the keys and signatures on one connection. Scopes and revocation are left to the exchange to enforce. */
 final class Authenticator {
-    /** Under the 10 s for which the engine remembers a closed client order id, so a replayed call is a duplicate. */
-    private static final long MAX_RECEIVE_WINDOW_MS = 5_000;
-
-    private static final long MAX_CLOCK_LEAD_MS = 1_000;
-
     private static final Pattern PUBLIC_KEY_SUFFIX = Pattern.compile("-([0-9a-f]{64})$");
 
     private final AcceptedSecrets masterSecrets;
@@ -121,15 +117,7 @@ final class Authenticator {
         if (!isValid) {
             throw new ApiException(ApiException.BAD_SIGNATURE, "Signature for this request is not valid.");
         }
-        long windowMs =
-                Math.clamp(call.parameters().getLong("recvWindow", MAX_RECEIVE_WINDOW_MS), 0, MAX_RECEIVE_WINDOW_MS);
-        long timestampMs = call.parameters().getLong("timestamp");
-        long nowMs = clock.time();
-        if (timestampMs < nowMs - windowMs || timestampMs > nowMs + MAX_CLOCK_LEAD_MS) {
-            throw new ApiException(
-                    ApiException.BAD_TIMESTAMP,
-                    "timestamp=" + timestampMs + " is outside recvWindow=" + windowMs + " of serverTime=" + nowMs);
-        }
+        ReceiveWindow.fromParameters(call.parameters()).checkTime(clock.time());
     }
 
     private static boolean isEqual(String expected, String actual) {

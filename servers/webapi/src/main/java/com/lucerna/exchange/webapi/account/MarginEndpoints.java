@@ -74,9 +74,9 @@ public final class MarginEndpoints {
             throw new ApiException(
                     ApiException.BAD_PARAMETER, "amount=" + parameters.getText("amount") + " is not positive.");
         }
-        String clientId = OwnerCalls.getClientId(parameters, "clientTranId");
+        CompletableFuture<String> idLookup = OwnerCalls.getClientId(account, parameters, "clientTranId");
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> executeCommand(
+                .thenCompose(market -> idLookup.thenCompose(clientId -> executeCommand(
                         account,
                         ticket,
                         new Commands().adjustMargin(market.getId(), isAddition ? amount : -amount, clientId),
@@ -90,7 +90,7 @@ public final class MarginEndpoints {
                                 ResultCode.INSUFFICIENT_FUNDS,
                                 isAddition
                                         ? ApiException.INSUFFICIENT_CROSS_BALANCE
-                                        : ApiException.INSUFFICIENT_ISOLATED_BALANCE)))
+                                        : ApiException.INSUFFICIENT_ISOLATED_BALANCE))))
                 .thenApply(_ -> createSuccessReply()
                         .put("amount", Decimals.toCashAmount(amount))
                         .put("type", isAddition ? 1 : 2));

@@ -100,7 +100,6 @@ public final class SubAccountEndpoints {
     private CompletableFuture<CommandResult> transferCash(WebAccount account, Ticket ticket, Parameters parameters) {
         parameters.getChoice("asset", "", Map.of(quoteAsset, true));
         long amount = Decimals.toCashUnits(parameters.getDecimal("amount"));
-        String clientId = OwnerCalls.getClientId(parameters, "clientTranId");
         return ticket.waitForEarlierResults()
                 .thenCompose(_ -> account.session.readOwner())
                 .thenCompose(owner -> {
@@ -108,9 +107,16 @@ public final class SubAccountEndpoints {
                     int targetId = resolveAccount(owner, parameters, "toEmail");
                     return OwnerCalls.hasOwnerKey(account)
                             ? OwnerCalls.executeRequest(
-                                    account, ticket, parameters, OwnerRequest.transferCash(sourceId, targetId, amount))
-                            : OwnerCalls.executeCommand(
-                                    account, ticket, new Commands().transferCash(sourceId, targetId, amount, clientId));
+                                    account,
+                                    ticket,
+                                    parameters,
+                                    OwnerRequest.transferCash(
+                                            sourceId, targetId, amount, parameters.getText("clientTranId", "")))
+                            : OwnerCalls.getClientId(account, parameters, "clientTranId")
+                                    .thenCompose(clientId -> OwnerCalls.executeCommand(
+                                            account,
+                                            ticket,
+                                            new Commands().transferCash(sourceId, targetId, amount, clientId)));
                 });
     }
 

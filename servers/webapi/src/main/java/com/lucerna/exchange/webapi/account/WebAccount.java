@@ -34,6 +34,7 @@ public final class WebAccount {
     public final ListenKeyLease listenKeyLease;
     public final MatchingCommands matchingCommands;
     public final UnknownPlacements unknownPlacements;
+    public final RecentCancels recentCancels;
     public final PlacedOrders placedOrders = new PlacedOrders();
 
     /** Bounds the memory of the lists of orders and positions that are being read or formatted. */
@@ -41,7 +42,7 @@ public final class WebAccount {
 
     final CallTimeouts timeouts;
     private final AccountFeed feed;
-    private final RulesTracker rules;
+    final RulesTracker rules;
     private final LoginRegisters legacyRegisters;
 
     private @Nullable PublicKeyState publicKey;
@@ -64,6 +65,7 @@ public final class WebAccount {
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
         this.unknownPlacements = new UnknownPlacements(group);
+        this.recentCancels = new RecentCancels(clock);
         this.feed = new AccountFeed(group, options, stream, feedGroups, this::advanceListenKey);
         this.session = feed.session;
         this.matchingCommands = new MatchingCommands(session, timeouts, rules);
@@ -81,6 +83,7 @@ public final class WebAccount {
     /** Under present rules this sends nothing unless the listen key's last known expiry has passed. */
     private void refreshState() {
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
+        recentCancels.removeExpiredEntries();
         var _ = rules.getVersion().thenAccept(version -> {
             boolean isLegacy = version <= LoginRegisters.MAX_RULES_VERSION;
             if (isLegacy) {

@@ -40,12 +40,9 @@ public record WithdrawalEndpoints(String quoteAsset) {
                     }
                     return hasOwnerKey
                             ? OwnerCalls.executeRequest(account, ticket, parameters, OwnerRequest.withdrawCash(amount))
-                            : OwnerCalls.executeCommand(
-                                    account,
-                                    ticket,
-                                    new Commands()
-                                            .withdrawOnce(
-                                                    amount, OwnerCalls.getClientId(parameters, "withdrawOrderId")));
+                            : OwnerCalls.getClientId(account, parameters, "withdrawOrderId")
+                                    .thenCompose(clientId -> OwnerCalls.executeCommand(
+                                            account, ticket, new Commands().withdrawOnce(amount, clientId)));
                 })
                 .thenApply(result -> Json.createObject().put("id", Long.toString(result.value())));
     }

@@ -1,15 +1,18 @@
 package com.lucerna.exchange.webapi.order;
 
+import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.account.OrderFormat;
+import com.lucerna.exchange.webapi.account.RecentCancels.CancelKey;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.Collections;
@@ -59,19 +62,27 @@ public final class AlgoOrderEndpoints {
     }
 
     private CompletableFuture<JsonNode> cancelMatchingOrder(WebAccount account, Ticket ticket, Parameters parameters) {
-        String clientAlgoId = getClientAlgoId(parameters);
+        var key = new CancelKey(parameters, parameters.getLong("algoId", 0), getClientAlgoId(parameters));
+        int marketId = orders.getMarketId(parameters);
         var command = new Commands()
-                .cancelMatchingOrder(
-                        parameters.getLong("algoId", 0),
-                        clientAlgoId,
-                        orders.getMarketId(parameters),
-                        /* requiresTrigger= */ true);
-        return OrderTargets.executeMatching(account, ticket, command, () -> readOrder(account, parameters))
-                .thenCompose(result -> (clientAlgoId.isEmpty()
-                                ? OrderResults.readTerms(account, result.orderId())
-                                        .thenApply(order -> order.map(OrderState::clientOrderId))
-                                : CompletableFuture.completedFuture(Optional.of(clientAlgoId)))
-                        .thenApply(knownId -> formatCancel(result.orderId(), knownId)));
+                .cancelMatchingOrder(key.orderId(), key.clientOrderId(), marketId, /* requiresTrigger= */ true);
+        return OrderTargets.executeMatching(
+                        ticket,
+                        () -> account.recentCancels.resolveOutcome(
+                                key, account.matchingCommands.submitCommand(command)),
+                        () -> readOrder(account, parameters))
+                .thenCompose(result -> {
+                    boolean needsRead = key.clientOrderId().isEmpty() || (marketId == 0 && result.filledLots() > 0);
+                    return (needsRead
+                                    ? OrderResults.readTerms(account, result.orderId())
+                                    : CompletableFuture.completedFuture(Optional.<OrderState>empty()))
+                            .thenApply(order -> formatCancel(
+                                    result,
+                                    order.map(OrderState::marketId).orElse(marketId),
+                                    order.map(OrderState::clientOrderId)
+                                            .or(() -> Optional.of(key.clientOrderId())
+                                                    .filter(id -> !id.isEmpty()))));
+                });
     }
 
     private CompletableFuture<JsonNode> cancelAfterRead(WebAccount account, Ticket ticket, Parameters parameters) {
@@ -83,22 +94,28 @@ public final class AlgoOrderEndpoints {
                         createFilter(parameters))
                 .thenCompose(order -> ticket.submitInOrder(() ->
                                 OrderResults.executeCommand(account, new Commands().cancelOrder(order.orderId(), "")))
-                        .thenApply(_ -> formatCancel(order.orderId(), Optional.of(order.clientOrderId()))));
+                        .thenApply(
+                                result -> formatCancel(result, order.marketId(), Optional.of(order.clientOrderId()))));
     }
 
-    private static JsonNode formatCancel(long algoId, Optional<String> clientAlgoId) {
-        ObjectNode reply = Json.createObject().put("algoId", algoId);
+    /** Unlike on Binance, a stop that can be cancelled may have fills. {@code marketId} is 0 if it is unknown. */
+    private JsonNode formatCancel(CommandResult result, int marketId, Optional<String> clientAlgoId) {
+        ObjectNode reply = Json.createObject().put("algoId", result.orderId());
+        Market market = catalog.getMarketsById().get(marketId);
+        if (market != null && result.filledLots() > 0) {
+            reply.put("algoStatus", "CANCELED").put("executedQty", market.formatQuantity(result.filledLots()));
+        }
         clientAlgoId.ifPresent(id -> reply.put("clientAlgoId", id));
         return reply.put("code", "200").put("msg", "success");
     }
 
-    /** Each order takes a cancel of its own. One that has closed meanwhile is no failure. */
+    /** Each stop takes a cancel of its own, also one that has fired and rests. One that has closed meanwhile is no failure. */
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
         var scope = new Parameters(Map.of("symbol", parameters.getText("symbol")));
         return ticket.waitForEarlierResults()
                 .thenCompose(_ -> account.limitLists(() -> orders.readStops(account, scope)))
                 .thenCompose(open -> ticket.submitInOrder(() -> Futures.collectAll(open.stream()
-                        .filter(AlgoOrderEndpoints::isUntriggered)
+                        .filter(order -> order.triggerPriceTicks() != 0)
                         .map(order -> tryCancel(account, order))
                         .toList())))
                 .thenApply(outcomes -> {

@@ -10,6 +10,7 @@ import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.webapi.account.OrderFormat;
+import com.lucerna.exchange.webapi.account.RecentCancels.CancelKey;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Futures;
@@ -127,9 +128,8 @@ public final class OrderEndpoints {
                         terms.side(),
                         terms.triggerPriceTicks());
         return OrderTargets.executeMatching(
-                        account,
                         ticket,
-                        command,
+                        () -> account.matchingCommands.submitCommand(command),
                         () -> findOrder(account, orderId, clientOrderId, terms::hasMarketOf)
                                 .thenAccept(terms::checkOrder))
                 .thenCompose(result -> result.status() == OrderStatus.CANCELLED
@@ -163,7 +163,8 @@ public final class OrderEndpoints {
 
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
         return checkSymbol(account, ticket, parameters)
-                .thenCompose(marketId -> ticket.submitInOrder(() -> submitCancel(account, parameters, marketId)));
+                .thenCompose(marketId ->
+                        ticket.submitInOrder(() -> submitCancel(account, parameters, parameters, marketId)));
     }
 
     /** Returns the id of the market that the engine must check, or 0 if the call names none or the rules have no such check. */
@@ -187,12 +188,14 @@ public final class OrderEndpoints {
     }
 
     /** The read for the reply's fields follows the cancel at once, and is repeated if it overtakes it. */
-    private CompletableFuture<JsonNode> submitCancel(WebAccount account, Parameters parameters, int marketId) {
-        long orderId = parameters.getLong("orderId", 0);
-        String clientOrderId = getClientOrderId(parameters);
+    private CompletableFuture<JsonNode> submitCancel(
+            WebAccount account, Parameters call, Parameters item, int marketId) {
+        long orderId = item.getLong("orderId", 0);
+        String clientOrderId = getClientOrderId(item);
+        var key = new CancelKey(call, orderId, clientOrderId);
         CompletableFuture<CommandResult> outcome = marketId == 0
-                ? OrderResults.executeCommand(account, new Commands().cancelOrder(orderId, clientOrderId))
-                : OrderTargets.cancelInMarket(account, orderId, clientOrderId, catalog.getMarket(marketId));
+                ? OrderTargets.cancelInAnyMarket(account, key)
+                : OrderTargets.cancelInMarket(account, key, catalog.getMarket(marketId));
         CompletableFuture<Optional<OrderState>> firstRead =
                 account.session.readOrder(orderId, clientOrderId).exceptionally(_ -> Optional.empty());
         return outcome.thenCompose(result -> account.limitDescription(
@@ -239,7 +242,7 @@ public final class OrderEndpoints {
                 .map(item -> completedFuture(item)
                         .thenCompose(_ -> checkSymbol(account, ticket, item))
                         .<Supplier<CompletableFuture<JsonNode>>>thenApply(
-                                marketId -> () -> submitCancel(account, item, marketId)))
+                                marketId -> () -> submitCancel(account, parameters, item, marketId)))
                 .toList();
         return Futures.collectAll(checkedItems)
                 .handle((_, _) -> true)

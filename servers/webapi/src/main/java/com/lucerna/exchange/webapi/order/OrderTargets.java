@@ -6,6 +6,7 @@ import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.webapi.account.RecentCancels.CancelKey;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.market.Market;
@@ -32,18 +33,19 @@ final class OrderTargets {
      * reads the order and fails with a more exact error; a failure of that read leaves the engine's error.
      */
     static CompletableFuture<CommandResult> executeMatching(
-            WebAccount account, Ticket ticket, Commands command, Supplier<CompletableFuture<?>> errorSelector) {
-        return ticket.submitInOrder(() -> account.matchingCommands.submitCommand(command))
-                .thenCompose(result -> {
-                    ticket.release();
-                    if (result.code() != ResultCode.INVALID_PARAMETER && result.code() != ResultCode.ORDER_NOT_OPEN) {
-                        OrderResults.checkResult(result);
-                        return completedFuture(result);
-                    }
-                    return errorSelector.get().handle((_, failure) -> {
-                        throw selectError(result.code(), failure);
-                    });
-                });
+            Ticket ticket,
+            Supplier<CompletableFuture<CommandResult>> submitter,
+            Supplier<CompletableFuture<?>> errorSelector) {
+        return ticket.submitInOrder(submitter).thenCompose(result -> {
+            ticket.release();
+            if (result.code() != ResultCode.INVALID_PARAMETER && result.code() != ResultCode.ORDER_NOT_OPEN) {
+                OrderResults.checkResult(result);
+                return completedFuture(result);
+            }
+            return errorSelector.get().handle((_, failure) -> {
+                throw selectError(result.code(), failure);
+            });
+        });
     }
 
     private static ApiException selectError(ResultCode code, @Nullable Throwable failure) {
@@ -57,17 +59,28 @@ final class OrderTargets {
                         ApiException.BAD_PARAMETER, "The order's market, side or trigger differs from the call's.");
     }
 
-    static CompletableFuture<CommandResult> cancelInMarket(
-            WebAccount account, long orderId, String clientOrderId, Market market) {
+    static CompletableFuture<CommandResult> cancelInAnyMarket(WebAccount account, CancelKey key) {
+        var command = new Commands().cancelOrder(key.orderId(), key.clientOrderId());
+        return account.recentCancels
+                .resolveOutcome(key, account.session.submit(command).getFirst())
+                .thenApply(result -> {
+                    OrderResults.checkResult(result);
+                    return result;
+                });
+    }
+
+    static CompletableFuture<CommandResult> cancelInMarket(WebAccount account, CancelKey key, Market market) {
         var command = new Commands()
-                .cancelMatchingOrder(orderId, clientOrderId, market.getId(), /* requiresTrigger= */ false);
-        return account.matchingCommands.submitCommand(command).thenApply(result -> {
-            if (result.code() == ResultCode.INVALID_PARAMETER) {
-                throw createMarketError(market);
-            }
-            OrderResults.checkResult(result);
-            return result;
-        });
+                .cancelMatchingOrder(key.orderId(), key.clientOrderId(), market.getId(), /* requiresTrigger= */ false);
+        return account.recentCancels
+                .resolveOutcome(key, account.matchingCommands.submitCommand(command))
+                .thenApply(result -> {
+                    if (result.code() == ResultCode.INVALID_PARAMETER) {
+                        throw createMarketError(market);
+                    }
+                    OrderResults.checkResult(result);
+                    return result;
+                });
     }
 
     private static ApiException createMarketError(Market market) {

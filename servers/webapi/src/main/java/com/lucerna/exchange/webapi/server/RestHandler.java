@@ -117,6 +117,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 SignedForms.listSpellings(removeSignature(query) + removeSignature(body)));
     }
 
+    /** The text {@code null} becomes an empty value, which is absent. */
     private static void addParameters(String form, Map<String, String> values) {
         if (!form.isEmpty()) {
             QueryStringDecoder.builder()
@@ -124,7 +125,10 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .semicolonIsNormalChar(true)
                     .build(form)
                     .parameters()
-                    .forEach((name, list) -> values.put(name, getOnlyValue(name, list)));
+                    .forEach((name, list) -> {
+                        String value = getOnlyValue(name, list);
+                        values.put(name, value.equals("null") ? "" : value);
+                    });
         }
     }
 

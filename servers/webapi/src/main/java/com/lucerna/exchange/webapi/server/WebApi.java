@@ -20,6 +20,7 @@ import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.call.ReceiveWindow;
 import com.lucerna.exchange.webapi.call.RegistryCalls;
 import com.lucerna.exchange.webapi.history.AccountHistoryEndpoints;
 import com.lucerna.exchange.webapi.history.CandleEndpoints;
@@ -60,6 +61,7 @@ public final class WebApi {
         CompletableFuture<JsonNode> handleCall(WebAccount account, Ticket ticket, Parameters parameters);
     }
 
+    private final EpochClock clock;
     private final Map<String, BiFunction<ApiCall, Caller, CompletableFuture<byte[]>>> routes = new HashMap<>();
     private final SessionExecutor<PublicData> publicData;
     private final SessionExecutor<AccountSessions> accounts;
@@ -72,6 +74,7 @@ public final class WebApi {
             Registry authenticatedRegistry,
             Supplier<List<String>> gatewayUrlLister,
             EpochClock clock) {
+        this.clock = clock;
         String quoteAsset = info.quoteAsset();
         this.publicData = publicData;
         this.accounts = accounts;
@@ -265,8 +268,11 @@ public final class WebApi {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
             CallSequencer sequencer = caller.getSequencer(key);
             String symbol = call.parameters().getText("symbol", "");
+            var window = ReceiveWindow.fromParameters(call.parameters());
             return callPrivate(sessions -> sessions.startCommand(key, sequencer, symbol, (account, ticket) -> {
                 account.attachCaller(caller);
+                // The call can wait in a backlog for any time after its authentication.
+                ticket.setSubmitCheck(() -> window.checkTime(clock.time()));
                 return endpoint.handleCall(account, ticket, call.parameters());
             }));
         });

@@ -32,6 +32,7 @@ public final class CallSequencer {
         private final StepQueue.Step submission;
         private final StepQueue.Step result;
         private final CompletableFuture<Boolean> nextCallAdded;
+        private Runnable submitCheck = () -> {};
 
         private Ticket(
                 CallTimeouts timeouts,
@@ -44,11 +45,19 @@ public final class CallSequencer {
             this.result = result;
         }
 
+        /** {@code check} runs directly before each submission, and prevents it by throwing. */
+        public void setSubmitCheck(Runnable check) {
+            submitCheck = check;
+        }
+
         /** Runs {@code submitter}, which must submit all of the call's commands before it returns, after the earlier calls' own. */
         public <T> CompletableFuture<T> submitInOrder(Supplier<CompletableFuture<T>> submitter) {
             return waitForEarlierSubmissions().thenCompose(_ -> {
                 try {
-                    return submitter.get();
+                    return timeouts.group().runWithSubmitTime(() -> {
+                        submitCheck.run();
+                        return submitter.get();
+                    });
                 } finally {
                     submission.markDone();
                 }
@@ -63,6 +72,7 @@ public final class CallSequencer {
                 return steps.stream()
                         .map(step -> {
                             Ticket ticket = sequencer.addCall(timeouts);
+                            ticket.setSubmitCheck(submitCheck);
                             return CompletableFuture.completedFuture(ticket)
                                     .thenCompose(step)
                                     .whenComplete((_, _) -> ticket.release());

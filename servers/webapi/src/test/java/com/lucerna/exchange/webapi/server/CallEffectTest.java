@@ -3,6 +3,8 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
@@ -258,6 +260,110 @@ class CallEffectTest {
 
         assertThat(sendCall("POST", "v1/order", ORDER + "a").getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
         assertThat(orders.effects).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "v1/order?symbol=M1&orderId=1",
+                "v1/order?origClientOrderId=a",
+                "v1/batchOrders?symbol=M1&orderIdList=[1]"
+            })
+    void answersAResentCancelWithItsFirstSuccess(String call) throws IOException {
+        orders.addOrder(1, "a", 5, 0);
+        String path = call.substring(0, call.indexOf('?'));
+        String parameters = call.substring(path.length() + 1);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(sendCall("DELETE", path, parameters).body().findValuesAsString("status"))
+                    .containsExactly("CANCELED");
+        }
+        advanceClock();
+        assertThat(sendCall("DELETE", path, parameters).body().findValuesAsString("code"))
+                .as("another call")
+                .containsExactly("-2011");
+        assertThat(orders.effects).containsExactly("cancel a");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k22-resent-cancel-reports-failure", message = "reply at the other gateway")
+    void answersACancelThatIsResentToAnotherGatewayWithItsFirstSuccess() throws Exception {
+        ScriptedOrders.Order order = orders.addOrder(1, "a", 5, 0);
+        String request = fixture.signRequest("DELETE", "v1/order", "orderId=1");
+        assertThat(connection.call(request).status()).isEqualTo(200);
+
+        try (var other = new WebFixture()) {
+            other.shard.orders.addOrder(1, "a", 5, 0).status = order.status;
+            assertThat(other.connectTrader().call(request).status())
+                    .as("reply at the other gateway")
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-clients-lead-19-pipelined-read-sees-later-cancel", message = "status before the cancel")
+    void readsNoEffectOfALaterCall() throws IOException {
+        fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);
+        for (int index = 0; index < 10; index++) {
+            orders.addOrder(1, "a" + index, 5, 0);
+            connection.sendRequests(
+                    fixture.signRequest("GET", "v1/order", "symbol=M1&origClientOrderId=a" + index),
+                    fixture.signRequest("DELETE", "v1/order", "origClientOrderId=a" + index));
+
+            assertThat(connection.readResponse().body().findValuesAsString("status"))
+                    .as("status before the cancel")
+                    .containsExactly("NEW");
+            assertThat(connection.readResponse().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void treatsTheTextNullAsAbsent() throws IOException {
+        for (int index = 0; index < 2; index++) {
+            advanceClock();
+            assertThat(sendCall("POST", "v1/order", ORDER + "null&stopPrice=null")
+                            .status())
+                    .isEqualTo(200);
+        }
+        assertThat(orders.effects).hasSize(2).allMatch(effect -> effect.startsWith("place web-"));
+    }
+
+    @Test
+    void cancelsAStopThatHasFiredWithAllStops() throws IOException {
+        orders.addOrder(1, "fired", 5, 9).status = OrderStatus.OPEN;
+        orders.addOrder(1, "limit", 5, 0);
+
+        assertThat(sendCall("DELETE", "v1/algoOpenOrders", "symbol=M1").status())
+                .isEqualTo(200);
+        assertThat(orders.effects).containsExactly("cancel fired");
+    }
+
+    @Test
+    void reportsTheFillsOfACancelledStopAlsoToAResentCall() throws IOException {
+        orders.addOrder(1, "stop", 5, 9).filledLots = 7;
+
+        for (int attempt = 0; attempt < (rulesVersion < 4 ? 1 : 2); attempt++) {
+            assertThat(sendCall("DELETE", "v1/algoOrder", "symbol=M1&clientAlgoId=stop")
+                            .body()
+                            .findValuesAsString("executedQty"))
+                    .containsExactly("7");
+        }
+    }
+
+    @Test
+    void submitsNothingAfterTheReceiveWindow() throws IOException {
+        orders.addOrder(1, "stop", 5, 9);
+        long lateTimeMs = fixture.nowMs + 5_001;
+        orders.queryListener = () -> fixture.nowMs = lateTimeMs;
+
+        assertThat(sendCall("DELETE", "v1/algoOpenOrders", "symbol=M1").getCode())
+                .isEqualTo(ApiException.BAD_TIMESTAMP);
+        assertThat(orders.effects).isEmpty();
+    }
+
+    private void advanceClock() {
+        long nextMs = fixture.nowMs + 1;
+        fixture.nowMs = nextMs;
     }
 
     private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {

@@ -38,6 +38,7 @@ final class ScriptedOrders {
         String clientOrderId;
         long priceTicks;
         long triggerPriceTicks;
+        long filledLots;
         OrderStatus status;
         int rulesVersion;
     }
@@ -46,6 +47,7 @@ final class ScriptedOrders {
     final List<String> effects = new CopyOnWriteArrayList<>();
 
     volatile int rulesVersion = 4;
+    volatile Runnable queryListener = () -> {};
 
     private final List<Order> orders = new CopyOnWriteArrayList<>();
 
@@ -155,7 +157,10 @@ final class ScriptedOrders {
     }
 
     private static void describeOrder(Order order, ResultEncoder result) {
-        result.orderId(order.orderId).status(order.status).remainingLots(order.status == OrderStatus.CANCELLED ? 0 : 1);
+        result.orderId(order.orderId)
+                .filledLots(order.filledLots)
+                .status(order.status)
+                .remainingLots(order.status == OrderStatus.CANCELLED ? 0 : 1);
     }
 
     private Optional<Order> findOrder(long orderId, String clientOrderId) {
@@ -165,6 +170,7 @@ final class ScriptedOrders {
     }
 
     OrdersReplyEncoder answerQuery(DirectBuffer frame, int offset, MessageWriter writer) {
+        queryListener.run();
         List<Order> selected = orders.stream()
                 .filter(order -> order.status != OrderStatus.CANCELLED)
                 .toList();

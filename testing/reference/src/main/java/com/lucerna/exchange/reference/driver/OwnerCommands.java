@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.driver;
 
 import static com.lucerna.exchange.reference.driver.EncodedMessage.encodeMessage;
 
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OwnerStatement;
 import com.lucerna.exchange.protocol.sbe.AssignFeeTierEncoder;
@@ -20,8 +21,10 @@ import com.lucerna.exchange.protocol.sbe.SetTradingStateEncoder;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import com.lucerna.exchange.protocol.sbe.TransferEncoder;
 import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsEncoder;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes the messages of sub-accounts, created keys, risk controls and fee tiers. */
 public final class OwnerCommands {
@@ -45,8 +48,16 @@ public final class OwnerCommands {
                         .putOwnerKey(ownerKey, 0, ownerKey.length));
     }
 
+    /** Returns a request of schema version 4, which has no client id. */
     public static EncodedMessage signOwnerRequest(
             int ownerId, long nonce, OwnerAction action, Consumer<OwnerRequestEncoder> setFields) {
+        byte[] bytes = signOwnerRequest(ownerId, nonce, action, "", setFields).toByteArray();
+        int length = MessageVersions.downgradeMessage(new UnsafeBuffer(bytes), 0, bytes.length, /* version= */ 4);
+        return new EncodedMessage(Arrays.copyOf(bytes, length));
+    }
+
+    public static EncodedMessage signOwnerRequest(
+            int ownerId, long nonce, OwnerAction action, String clientId, Consumer<OwnerRequestEncoder> setFields) {
         return encodeMessage(new OwnerRequestEncoder(), request -> {
             setFields.accept(
                     request.ownerId(ownerId).nonce(nonce).action(action).putOwnerKey(OWNER_KEY, 0, OWNER_KEY.length));
@@ -54,7 +65,7 @@ public final class OwnerCommands {
                     new OwnerRequestDecoder(), request.buffer(), request.offset() - Messages.HEADER_BYTES);
             byte[] signature =
                     TestGenesis.signMessage(OwnerStatement.encodeRequest(TestGenesis.GENESIS.getExchangeId(), fields));
-            request.putSignature(signature, 0, signature.length);
+            request.putSignature(signature, 0, signature.length).clientTransferId(clientId);
         });
     }
 

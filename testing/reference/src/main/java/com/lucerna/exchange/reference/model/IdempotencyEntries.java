@@ -17,7 +17,22 @@ import java.util.stream.Stream;
 final class IdempotencyEntries {
     private record Entry(Order order, String request, ResultCode code, long expireTimeMs) {}
 
-    private record Transfer(int ownerId, String clientId, String request, long number, long expireTimeMs) {}
+    private static final long NO_EXPIRY = Long.MAX_VALUE;
+
+    /** An empty {@code namespace} matches each. */
+    record TransferKey(int ownerId, String namespace, String clientId) {
+        boolean matchesKey(TransferKey other) {
+            return ownerId == other.ownerId
+                    && clientId.equals(other.clientId)
+                    && (namespace.isEmpty() || other.namespace.isEmpty() || namespace.equals(other.namespace));
+        }
+
+        TransferKey withoutNamespace() {
+            return new TransferKey(ownerId, "", clientId);
+        }
+    }
+
+    private record Transfer(TransferKey key, String request, Outcome outcome, long expireTimeMs) {}
 
     private final List<Transfer> transfers = new ArrayList<>();
     private final Deque<Entry> entries = new ArrayDeque<>();
@@ -50,20 +65,67 @@ final class IdempotencyEntries {
         entries.addLast(new Entry(order, formatRequest(message), code, getServiceMs() + 600_000));
     }
 
-    /** Returns the answer to a transfer that repeats {@code clientId}. */
-    Optional<Outcome> findTransfer(Account owner, String clientId, EncodedMessage message) {
-        return transfers.stream()
-                .filter(transfer -> transfer.expireTimeMs > getServiceMs())
-                .filter(transfer -> transfer.ownerId == owner.id && transfer.clientId.equals(clientId))
+    /** Returns the answer to a request that repeats {@code key}. */
+    Optional<Outcome> findTransfer(TransferKey key, String request) {
+        return findTransfers(key)
                 .findFirst()
-                .map(transfer -> transfer.request.equals(formatRequest(message))
-                        ? Outcome.createFromCode(ResultCode.OK, transfer.number)
-                                .withDetails(OrderReason.PLACED, Flag.YES)
-                        : Outcome.createFromCode(ResultCode.ALREADY_EXISTS, transfer.number));
+                .map(transfer -> transfer.request.equals(request)
+                        ? transfer.outcome.withDetails(OrderReason.PLACED, Flag.YES)
+                        : Outcome.createFromCode(ResultCode.ALREADY_EXISTS, transfer.outcome.value()));
     }
 
-    void addTransfer(Account owner, String clientId, EncodedMessage message, long number) {
-        transfers.add(new Transfer(owner.id, clientId, formatRequest(message), number, getServiceMs() + 600_000));
+    private Stream<Transfer> findTransfers(TransferKey key) {
+        return transfers.stream()
+                .filter(transfer -> transfer.expireTimeMs > getServiceMs() && transfer.key.matchesKey(key));
+    }
+
+    void addTransfer(TransferKey key, String request, Outcome outcome, boolean isPermanent) {
+        transfers.add(new Transfer(
+                key,
+                request,
+                Outcome.createFromCode(outcome.code(), outcome.value()),
+                isPermanent ? NO_EXPIRY : getServiceMs() + 600_000));
+    }
+
+    boolean isAtPermanentLimit(Account account) {
+        long totalCount = findPermanentTransfers().count();
+        return totalCount >= 1 << 25 || countPermanentTransfers(account) >= (totalCount >= 1 << 24 ? 256 : 100_000);
+    }
+
+    boolean hasRoomForTransfer(Account account, boolean isPermanent) {
+        return !isFull()
+                && (isPermanent
+                        ? !isAtPermanentLimit(account)
+                                && (!state.hasMemoryPressure || countPermanentTransfers(account) < 256)
+                        : hasRoomForOrderlessEntry(account));
+    }
+
+    private Stream<Transfer> findPermanentTransfers() {
+        return transfers.stream().filter(transfer -> transfer.expireTimeMs == NO_EXPIRY);
+    }
+
+    private long countPermanentTransfers(Account account) {
+        return findPermanentTransfers()
+                .filter(transfer -> transfer.key.ownerId == account.id)
+                .count();
+    }
+
+    /** Prepares a return to rules version 5. */
+    void downgradeTransfers() {
+        List<Transfer> converted = transfers.stream()
+                .map(transfer -> {
+                    TransferKey key = transfer.key.withoutNamespace();
+                    boolean isRepeatable = transfer.outcome.code() == ResultCode.OK
+                            && findTransfers(key).count() == 1;
+                    return new Transfer(
+                            key,
+                            isRepeatable ? transfer.request : "",
+                            isRepeatable ? transfer.outcome : Outcome.createFromCode(ResultCode.OK, 0),
+                            transfer.expireTimeMs == NO_EXPIRY ? getServiceMs() + 600_000 : transfer.expireTimeMs);
+                })
+                .toList();
+        transfers.clear();
+        transfers.addAll(converted);
     }
 
     boolean isFull() {
@@ -76,7 +138,9 @@ final class IdempotencyEntries {
                         entries.stream()
                                 .filter(entry -> entry.order.id == 0)
                                 .map(entry -> entry.order.account.getHolder().id),
-                        transfers.stream().map(Transfer::ownerId))
+                        transfers.stream()
+                                .filter(transfer -> transfer.expireTimeMs != NO_EXPIRY)
+                                .map(transfer -> transfer.key.ownerId))
                 .toList();
         return (!state.hasMemoryPressure && accountIds.size() < 1 << 25)
                 || Collections.frequency(accountIds, account.id) < 256;
@@ -107,7 +171,7 @@ final class IdempotencyEntries {
         return state.nowMs - state.outageMs;
     }
 
-    private static String formatRequest(EncodedMessage message) {
+    static String formatRequest(EncodedMessage message) {
         return HexFormat.of().formatHex(message.toByteArray());
     }
 }

@@ -213,6 +213,8 @@ final class MessageValidator {
                     OrdersQueryDecoder _,
                     StopsQueryDecoder _,
                     BookQueryDecoder _ -> Short.BYTES + MessageList.getMessageLength(buffer, offset);
+            case OwnerRequestDecoder _ ->
+                Messages.getVersion(buffer, 0) < 5 ? 0 : 1 + Byte.toUnsignedInt(buffer.getByte(offset));
             case ReportPricesDecoder _ ->
                 measureGroup(buffer, offset, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
             case MassQuoteDecoder _ -> {

@@ -141,14 +141,18 @@ final class OwnerRequests {
 
     Outcome transferCash(ExchangeState.Key sender, TransferDecoder command, EncodedMessage message) {
         Account owner = authorizeManager(sender);
-        Account source = getOwnedAccount(owner, command.sourceAccountId());
-        Account target = getOwnedAccount(owner, command.targetAccountId());
-        checkField(TransferDecoder.targetAccountIdId(), source.id != target.id);
+        int sourceId = command.sourceAccountId();
+        int targetId = command.targetAccountId();
+        if (!state.hasRules(RulesVersion.V6)) {
+            getOwnedAccount(owner, sourceId);
+            getOwnedAccount(owner, targetId);
+        }
+        checkField(TransferDecoder.targetAccountIdId(), sourceId != targetId);
         byte[] idBytes = new byte[command.clientTransferIdLength()];
         command.getClientTransferId(idBytes, 0, idBytes.length);
         var clientId = new String(idBytes, StandardCharsets.ISO_8859_1);
         checkField(TransferDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
-        return executeOnce(owner, clientId, message, () -> transferCash(owner, source.id, target.id, command.amount()));
+        return executeOnce(owner, clientId, message, () -> transferCash(owner, sourceId, targetId, command.amount()));
     }
 
     Outcome transferCash(Account owner, int sourceId, int targetId, long amount) {
@@ -175,13 +179,31 @@ final class OwnerRequests {
     }
 
     private Outcome executeOnce(Account owner, String clientId, EncodedMessage message, Supplier<Outcome> action) {
-        return idempotency.findTransfer(owner, clientId, message).orElseGet(() -> {
+        String namespace = Integer.toString(Messages.getTemplateId(message.getBuffer(), 0));
+        return executeOnce(owner, namespace, clientId, IdempotencyEntries.formatRequest(message), action);
+    }
+
+    Outcome executeOnce(Account owner, String namespace, String clientId, String request, Supplier<Outcome> action) {
+        boolean keepsOutcomes = state.hasRules(RulesVersion.V6);
+        if (clientId.isEmpty()) {
+            require(keepsOutcomes || !idempotency.isFull(), ResultCode.LIMIT_EXCEEDED);
+            return action.get();
+        }
+        var key = new IdempotencyEntries.TransferKey(owner.id, keepsOutcomes ? namespace : "", clientId);
+        boolean isPermanent = keepsOutcomes && !clientId.startsWith("tmp-");
+        return idempotency.findTransfer(key, request).orElseGet(() -> {
+            require(!isPermanent || !idempotency.isAtPermanentLimit(owner), ResultCode.LIMIT_EXCEEDED);
             require(
-                    !idempotency.isFull() && (clientId.isEmpty() || idempotency.hasRoomForOrderlessEntry(owner)),
-                    ResultCode.LIMIT_EXCEEDED);
-            Outcome outcome = action.get();
-            if (!clientId.isEmpty()) {
-                idempotency.addTransfer(owner, clientId, message, outcome.value());
+                    idempotency.hasRoomForTransfer(owner, isPermanent),
+                    keepsOutcomes ? ResultCode.NOT_EXECUTED : ResultCode.LIMIT_EXCEEDED);
+            Outcome outcome;
+            try {
+                outcome = action.get();
+            } catch (Rejection rejection) {
+                outcome = Outcome.createFromCode(rejection.getCode(), rejection.getValue());
+            }
+            if (keepsOutcomes || outcome.code() == ResultCode.OK) {
+                idempotency.addTransfer(key, request, outcome, isPermanent);
             }
             return outcome;
         });

@@ -96,7 +96,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
         administration = new Administration(state, events, sessions, pricing, genesis, verifier);
         ownerRequests = new OwnerRequests(state, ledger, registry, idempotency, administration);
-        signedRequests = new SignedRequests(state, ledger, ownerRequests, verifier);
+        signedRequests = new SignedRequests(state, ledger, ownerRequests, idempotency, verifier);
         state.exchangeId = genesis.getExchangeId();
         state.epochLengthMs = genesis.getEpochLengthMs();
         state.keys.put(
@@ -311,6 +311,9 @@ public final class ReferenceEngine implements BatchExecutor {
 
     @Override
     public void setRulesVersion(int rulesVersion) {
+        if (state.hasRules(RulesVersion.V6) && rulesVersion < RulesVersion.V6) {
+            idempotency.downgradeTransfers();
+        }
         if (Math.min(state.rulesVersion, rulesVersion) < RulesVersion.V5) {
             registry.clearVersion5Fields();
             idempotency.moveRejections(registry);

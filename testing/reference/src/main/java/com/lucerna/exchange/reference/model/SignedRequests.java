@@ -2,18 +2,22 @@ package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OwnerStatement;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OwnerAction;
 import com.lucerna.exchange.protocol.sbe.OwnerDepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -26,10 +30,17 @@ final class SignedRequests {
     private final ExchangeState state;
     private final Ledger ledger;
     private final OwnerRequests ownerRequests;
+    private final IdempotencyEntries idempotency;
     private final SignatureVerifier verifier;
     private final Map<Integer, Execution> lastExecutions = new TreeMap<>();
 
-    SignedRequests(ExchangeState state, Ledger ledger, OwnerRequests ownerRequests, SignatureVerifier verifier) {
+    SignedRequests(
+            ExchangeState state,
+            Ledger ledger,
+            OwnerRequests ownerRequests,
+            IdempotencyEntries idempotency,
+            SignatureVerifier verifier) {
+        this.idempotency = idempotency;
         this.state = state;
         this.ledger = ledger;
         this.ownerRequests = ownerRequests;
@@ -57,19 +68,44 @@ final class SignedRequests {
                                 OwnerStatement.encodeRequest(state.exchangeId, request),
                                 HexFormat.of().parseHex(signature)),
                 ResultCode.BAD_SIGNATURE);
+        String clientId = request.clientTransferId();
+        require(
+                clientId.isEmpty() || (request.action() == OwnerAction.TRANSFER && clientId.matches("[!-~]{1,36}")),
+                ResultCode.INVALID_PARAMETER);
+        boolean keepsOutcomes = state.hasRules(RulesVersion.V6);
+        var statement = new String(OwnerStatement.encodeRequest(state.exchangeId, request), StandardCharsets.UTF_8);
+        var key = new IdempotencyEntries.TransferKey(sender.id(), "statement", statement);
+        Optional<Outcome> stored = idempotency.findTransfer(key, statement);
+        if (keepsOutcomes && stored.isPresent()) {
+            return stored.get();
+        }
         Execution last = lastExecutions.get(sender.id());
         if (last != null && last.nonce == request.nonce() && last.signature.equals(signature)) {
             return last.outcome.withDetails(OrderReason.PLACED, Flag.YES);
         }
-        require(
-                request.nonce() > (last == null ? 0 : last.nonce)
-                        && Arithmetic.isInRange(request.nonce(), state.latestMs - 60_000, state.latestMs + 60_000),
-                ResultCode.STALE_NONCE);
-        Outcome outcome;
+        require(request.nonce() > (last == null ? 0 : last.nonce), ResultCode.STALE_NONCE);
+        Outcome outcome = Outcome.createFromCode(ResultCode.STALE_NONCE, 0);
+        if (!Arithmetic.isInRange(request.nonce(), state.latestMs - 60_000, state.latestMs + 60_000)) {
+            if (keepsOutcomes) {
+                require(
+                        idempotency.hasRoomForTransfer(sender.account(), /* isPermanent= */ true),
+                        ResultCode.NOT_EXECUTED);
+                idempotency.addTransfer(key, statement, outcome, /* isPermanent= */ true);
+            }
+            return outcome;
+        }
         try {
-            outcome = executeAction(sender, request);
+            String terms = request.accountId() + " " + request.targetId() + " " + request.amount();
+            outcome = clientId.isEmpty()
+                    ? executeAction(sender, request)
+                    : ownerRequests.executeOnce(
+                            sender.account(), "signed", clientId, terms, () -> executeAction(sender, request));
         } catch (Rejection rejection) {
             outcome = Outcome.createFromCode(rejection.getCode(), 0);
+        }
+        require(outcome.code() != ResultCode.NOT_EXECUTED, ResultCode.NOT_EXECUTED);
+        if (keepsOutcomes && idempotency.hasRoomForTransfer(sender.account(), /* isPermanent= */ false)) {
+            idempotency.addTransfer(key, statement, outcome, /* isPermanent= */ false);
         }
         lastExecutions.put(sender.id(), new Execution(request.nonce(), signature, outcome));
         return outcome;
