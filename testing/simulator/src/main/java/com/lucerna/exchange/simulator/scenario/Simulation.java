@@ -118,10 +118,10 @@ public final class Simulation {
             simulation.startCluster(simulation.activeCluster);
             simulation.workload.setUpExchange();
             script.accept(simulation);
+            simulation.waitUntilHealthy();
             if (simulation.activeCluster.listReports().anyMatch(Simulation::isArchiveAwaited)) {
                 simulation.runArchive();
             }
-            simulation.waitUntilHealthy();
             long epoch = simulation
                     .activeCluster
                     .listReports()
