@@ -14,4 +14,4 @@ Every executed text gets an entry for 10 minutes, so its repeat has the first re
 
 **Cost.** 128 bytes for each such request, within the account's limit of permanent entries.
 
-**Tests.** `OwnerKeyScenarioTest.aStaleNonceStaysStaleWhenTheClockReachesIt` and `aReplayHasNoEffectEvenIfTheRequestWasRejected`. The second used to expect `STALE_NONCE` for an executed request.
+**Tests.** `OwnerKeyScenarioTest.aStaleNonceStaysStaleWhenTheClockReachesIt` and `aReplayHasNoEffectEvenIfTheRequestWasRejected`. The second, and the withdrawal of `owner-key-scenarios.js`, used to expect `STALE_NONCE` for the repeat of an executed request.

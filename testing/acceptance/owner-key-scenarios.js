@@ -124,7 +124,11 @@ test("a withdrawal executes once across a leader's death, and is claimed", async
   });
   assert.equal((await callApi("POST /lucerna/v1/claim", { accountId })).balance, "425.000000");
   await callSigned(route, { coin: "USDT", amount: 5, ...(await signAction("withdraw 5000000")) });
-  assert.equal((await callSigned(route, withdrawal)).code, -1021);
+  assert.deepEqual(await callSigned(route, withdrawal), { id: "25000000" });
+  const staleNonce = withdrawal.nonce - 1;
+  const staleSignature = await signText(`lucerna-owner-v1 ${accountId} ${staleNonce} withdraw 25000000 ${exchangeId}`);
+  const staleWithdrawal = { ...withdrawal, nonce: staleNonce, ownerSignature: staleSignature };
+  assert.equal((await callSigned(route, staleWithdrawal)).code, -1021);
 
   const history = await callSigned("GET /sapi/v1/capital/withdraw/history");
   assert.deepEqual(
