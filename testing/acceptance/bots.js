@@ -1,5 +1,6 @@
 // The calls of freqtrade's default configuration and of Hummingbot's connector, in a market of their own. ccxt-scenarios.js runs the steps.
 import assert from "node:assert/strict";
+import ccxt from "ccxt";
 import { waitUntil } from "./deployment.js";
 
 const SYMBOL = "ETH/USDT:USDT";
@@ -66,6 +67,43 @@ export class Bots {
     assert.deepEqual((await bot.fetchBalance()).USDT, { free: 999.1, used: 0, total: 999.1 });
   }
 
+  /** freqtrade selects its emergency exit and its other reactions by the class of the error. */
+  async checkErrorClasses() {
+    const bot = this.freqtrade;
+    const placeStop = bot.createOrder(SYMBOL, "stop_market", "sell", 1, undefined, { stopPrice: 101 });
+    await assert.rejects(placeStop, ccxt.OrderImmediatelyFillable);
+    await assert.rejects(bot.createOrder(SYMBOL, "limit", "buy", 100, 100), ccxt.InsufficientFunds);
+  }
+
+  /** The loop is as fast as a consumer of watchPositions can be. Each order has five fills, in isolated mode. */
+  async checkWatchedPosition() {
+    const bot = await this.fundTrader(await this.deployment.createAccount("read,trade"), 1_000);
+    await bot.setMarginMode("isolated", SYMBOL);
+    let watchedSize;
+    const watchPositions = async () => {
+      for (;;) {
+        for (const position of await bot.watchPositions()) watchedSize = Number(position.info.pa);
+      }
+    };
+    watchPositions().catch(() => {});
+    let leverage = 10;
+    await waitUntil("the stream runs", async () => {
+      await bot.setLeverage((leverage = 21 - leverage), SYMBOL);
+      return watchedSize === 0;
+    });
+    for (const [side, makerSide, size] of [
+      ["buy", "sell", 5],
+      ["sell", "buy", 0],
+      ["sell", "buy", -5],
+      ["buy", "sell", 0],
+    ]) {
+      for (let count = 0; count < 5; count++) await this.maker.createOrder(SYMBOL, "limit", makerSide, 1, 100);
+      await bot.createOrder(SYMBOL, "market", side, 5);
+      await waitUntil(`watchPositions returns size=${size}`, () => watchedSize === size, 60_000);
+    }
+    await bot.close();
+  }
+
   async runHummingbot() {
     const bot = this.hummingbot;
     assert.equal(Number((await bot.fapiPrivatePostPositionSideDual({ dualSidePosition: false })).code), 200);
@@ -120,7 +158,7 @@ export class Bots {
     await this.trade(bot, "buy", 1, 100);
     const placeStop = (terms) =>
       bot.createOrder(SYMBOL, "market", "sell", 1, undefined, { ...terms, reduceOnly: true });
-    await assert.rejects(placeStop({ trailingPercent: 5, trailingTriggerPrice: 99 }), hasCode(-2021));
+    await assert.rejects(placeStop({ trailingPercent: 5, trailingTriggerPrice: 99 }), ccxt.OrderImmediatelyFillable);
     this.trailingStop = await placeStop({ trailingPercent: 5 });
     assert.deepEqual([this.trailingStop.info.activatePrice, this.trailingStop.triggerPrice], ["100.00", 95]);
     await this.reportPrice(104);
@@ -163,6 +201,28 @@ export class Bots {
     await reader.fapiPrivatePostMarginType({ symbol, marginType: "CROSSED" });
     await assert.rejects(reader.setLeverage(2, SYMBOL), hasCode(-2015));
     assert.match(await this.deployment.run("account", ...options), /ETHUSDT +ISOLATED +3 +220\.0+ +220\.0+ +20\.0+/);
+  }
+
+  /** Call it at the mark price 50. */
+  async checkLiquidationPenalty() {
+    const bot = await this.fundTrader(await this.deployment.createAccount("read,trade"), 100);
+    await this.maker.cancelAllOrders(SYMBOL);
+    await bot.setMarginMode("isolated", SYMBOL);
+    await bot.setLeverage(10, SYMBOL);
+    await this.trade(bot, "buy", 1, 50);
+    await this.maker.createOrder(SYMBOL, "limit", "buy", 1, 45.4);
+    await this.reportPrice(45.4);
+    await waitUntil("the position is liquidated", async () => (await bot.fetchPositions([SYMBOL])).length === 0);
+    const fills = await bot.fapiPrivateGetUserTrades({ symbol });
+    const commissions = await bot.fapiPrivateGetIncome({ incomeType: "COMMISSION" });
+    assert.deepEqual(
+      commissions.map(({ info }) => info),
+      ["FEE", "LIQUIDATION_PENALTY"],
+    );
+    assert.deepEqual(
+      commissions.map(({ income }) => -income),
+      fills.map(({ commission }) => Number(commission)),
+    );
   }
 
   async checkGap() {

@@ -12,9 +12,9 @@ const deployment = new Deployment(process.env.LUCERNA_DIR);
 const clients = [];
 let maker, makerElsewhere, taker, takerElsewhere, makerAccount, oracle, firm, bots;
 
-function createClient(account, gatewayIndex) {
+function createClient(account, gatewayIndex, clientClass = ccxt.pro.binanceusdm) {
   const host = `127.0.0.1:${deployment.listWebPorts()[gatewayIndex]}`;
-  const client = new ccxt.pro.binanceusdm({
+  const client = new clientClass({
     apiKey: account.web_key,
     secret: account.secret,
     enableRateLimit: false,
@@ -82,6 +82,13 @@ test("loads markets, tickers and funding", async () => {
   assert.equal((await maker.fetchFundingRate(SYMBOL)).markPrice, 100);
   assert.equal((await maker.fetchTicker(SYMBOL)).baseVolume, 0);
   assert.ok(Math.abs((await maker.fetchTime()) - Date.now()) < 60_000);
+});
+
+test("loads the markets with the class binance, as freqtrade's generated configuration does", async () => {
+  const client = createClient(makerAccount, 0, ccxt.pro.binance);
+  client.options.defaultType = "swap";
+  assert.deepEqual(Object.keys(await client.loadMarkets()), [SYMBOL]);
+  assert.equal((await client.fetchBalance()).USDT.total, 10_000);
 });
 
 test("places, amends, batches and cancels, and another gateway shows each step (P4)", async () => {
@@ -228,7 +235,10 @@ test("names each mistake and changes nothing", async () => {
   await assert.rejects(maker.fapiPrivatePostOrder({ ...order, price: "1e999999999" }), hasCode(-1130));
   await assert.rejects(maker.fapiPrivatePostOrder({ ...order, stopPrice: "98" }), hasCode(-1104));
   await assert.rejects(maker.fapiPrivatePostOrder({ ...order, symbol: "NONE" }), hasCode(-1121));
-  await assert.rejects(taker.fapiPrivatePostOrder({ ...order, quantity: "1000", price: "105" }), hasCode(-2019));
+  await assert.rejects(
+    taker.fapiPrivatePostOrder({ ...order, quantity: "1000", price: "105" }),
+    ccxt.InsufficientFunds,
+  );
   const tradeOnly = await deployment.run("admin", "issue-key", makerAccount.account, "--scopes", "trade");
   const [, web_key, secret] = tradeOnly.match(/web_key=(\S+) secret=(\S+)/);
   const tradeOnlyClient = createClient({ web_key, secret }, 0);
@@ -272,9 +282,12 @@ test("the calls of freqtrade and Hummingbot open, protect and close a position",
   bots = new Bots(deployment, oracle, connectClient);
   await bots.listMarket();
   await bots.runFreqtrade();
+  await bots.checkErrorClasses();
   await bots.runHummingbot();
   await bots.openIsolatedPosition();
 });
+
+test("watchPositions returns the size after an order with several fills", () => bots.checkWatchedPosition());
 
 test("one exit closes a position, and the others end with it", async () => {
   await bots.runBracket();
@@ -351,6 +364,8 @@ test("the owner's transfers, block and fee tier outlast the leader kill and the 
 test("a trailing stop keeps its extreme through them", () => bots.checkTrailingStop());
 
 test("an isolated position outlasts them too, and a gap then costs only its margin", () => bots.checkGap());
+
+test("a liquidation penalty is a commission in both the trades and the income", () => bots.checkLiquidationPenalty());
 
 test("watches both sides of a deleveraging among the accounts' trades", async () => {
   const account = await deployment.createAccount("read,trade");

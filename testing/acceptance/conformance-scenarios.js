@@ -250,7 +250,8 @@ test("differs from Binance's definitions only by the listed exceptions", () => {
   assert.deepEqual(actual, JSON.parse(readFileSync(DIFFERENCES_PATH, "utf8")));
 });
 
-// Binance's SDK defines no error codes, so CCXT's table of them is the reference.
+// Binance's SDK defines no error codes, so CCXT's table of them is the reference. CCXT applies the futures table
+// only to Binance's hosts, so this says nothing about the classes that it throws: bots.js checks those.
 test("uses only Binance's error codes, each with its meaning", () => {
   const { exceptions } = new ccxt.binanceusdm();
   const codes = [...new Set(listMatches(readSource("call/ApiException"), /[=>] (-\d{4});/g))].sort();

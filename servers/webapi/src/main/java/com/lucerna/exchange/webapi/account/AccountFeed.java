@@ -42,6 +42,7 @@ final class AccountFeed implements SessionListener {
         this.stream = stream;
         this.groups = groups;
         session = new AsyncSession(group, options, this);
+        stream.accountUpdates.setScheduler((action, delayMs) -> session.scheduleTask(delayMs, action));
         session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
         checkMargins();
     }

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.EpochClock;
@@ -75,6 +74,7 @@ public final class UserStream {
             Map.entry("actualQty", "aq"));
 
     final MarginCallMonitor marginCalls;
+    final AccountUpdates accountUpdates;
 
     private final UserSubscribers subscribers;
     private final Long2ObjectHashMap<List<Fill>> fillsByOrder = new Long2ObjectHashMap<>();
@@ -95,6 +95,8 @@ public final class UserStream {
         this.clock = clock;
         subscribers = new UserSubscribers(clock);
         marginCalls = new MarginCallMonitor(catalog, subscribers, clock);
+        accountUpdates =
+                new AccountUpdates(quoteAsset, (fields, timeMs) -> publish("ACCOUNT_UPDATE", timeMs, "a", fields));
     }
 
     public UserSubscribers getSubscribers() {
@@ -108,6 +110,7 @@ public final class UserStream {
     /** Closes the streams, because they would miss events. */
     void interruptStreams(String reason) {
         fillsByOrder.clear();
+        accountUpdates.flushPositions();
         marginCalls.invalidateReading();
         subscribers.closeAll(reason);
     }
@@ -185,14 +188,12 @@ public final class UserStream {
                     "TRADE",
                     fill);
         }
-        publishAccount(
-                "ORDER",
-                event.cash(),
-                event.isolatedCash(),
-                0,
-                fill.timeMs(),
-                Stream.of(formatChangedPosition(
-                        market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash())));
+        marginCalls.invalidateReading();
+        accountUpdates.addPosition(
+                fill.marketId(),
+                formatChangedPosition(
+                        market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash()),
+                new AccountUpdates.Balance("ORDER", event.cash(), event.isolatedCash(), 0, fill.timeMs()));
     }
 
     private void handleMargin(MarginEventDecoder event) {
@@ -207,14 +208,17 @@ public final class UserStream {
                             .put("s", market.getSymbol())
                             .put("l", new MarginBrackets(market).getLeverage(event.leverage())));
         }
-        publishAccount(
-                isSetting ? "MARGIN_TYPE_CHANGE" : "MARGIN_TRANSFER",
-                event.cash(),
-                event.isolatedCash(),
-                0,
-                event.timeMs(),
-                Stream.of(formatChangedPosition(
-                        market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash())));
+        marginCalls.invalidateReading();
+        accountUpdates.addPosition(
+                event.marketId(),
+                formatChangedPosition(
+                        market, event.positionLots(), event.positionCost(), event.marginMode(), event.positionCash()),
+                new AccountUpdates.Balance(
+                        isSetting ? "MARGIN_TYPE_CHANGE" : "MARGIN_TRANSFER",
+                        event.cash(),
+                        event.isolatedCash(),
+                        0,
+                        event.timeMs()));
     }
 
     /** The catalog's mark is at most a second old. */
@@ -297,7 +301,9 @@ public final class UserStream {
             case FUNDING -> "FUNDING_FEE";
             default -> "INSURANCE_CLEAR";
         };
-        publishAccount(reason, event.cash(), event.isolatedCash(), event.amount(), event.timeMs(), Stream.empty());
+        marginCalls.invalidateReading();
+        accountUpdates.publishBalance(
+                new AccountUpdates.Balance(reason, event.cash(), event.isolatedCash(), event.amount(), event.timeMs()));
     }
 
     private void publishOrder(OrderState order, String executionType, @Nullable Fill fill) {
@@ -332,19 +338,6 @@ public final class UserStream {
             }
         }
         publish("ORDER_TRADE_UPDATE", timeMs, "o", fields);
-    }
-
-    private void publishAccount(
-            String reason, long cash, long isolatedCash, long change, long timeMs, Stream<ObjectNode> positions) {
-        marginCalls.invalidateReading();
-        ObjectNode fields = Json.createObject().put("m", reason).set("P", Json.createArray(positions));
-        fields.putArray("B")
-                .addObject()
-                .put("a", quoteAsset)
-                .put("wb", Json.formatCash(cash))
-                .put("cw", Json.formatCash(cash - isolatedCash))
-                .put("bc", Json.formatCash(change));
-        publish("ACCOUNT_UPDATE", timeMs, "a", fields);
     }
 
     private void publish(String eventName, long timeMs, String fieldName, ObjectNode fields) {

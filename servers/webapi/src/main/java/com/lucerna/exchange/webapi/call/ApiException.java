@@ -51,6 +51,12 @@ public final class ApiException extends RuntimeException {
             NO_SUCH_ORDER,
             "Order does not exist.");
 
+    /** On hosts other than Binance's, CCXT has no class for these codes, and selects one only if {@code msg} equals Binance's text. */
+    private static final Map<Integer, String> EXACT_MESSAGES = Map.of(
+            -2018, "Account has insufficient balance for requested action.",
+            -2019, "Account has insufficient balance for requested action.",
+            -2021, "Order would trigger immediately.");
+
     private static final long serialVersionUID = 1L;
     private static final Logger LOGGER = LoggerFactory.getLogger(ApiException.class);
 
@@ -146,6 +152,13 @@ public final class ApiException extends RuntimeException {
     }
 
     public ObjectNode toJson() {
+        String exactMessage = EXACT_MESSAGES.get(code);
+        if (exactMessage != null) {
+            return Json.createObject()
+                    .put("code", code)
+                    .put("msg", exactMessage)
+                    .put("detail", getMessage());
+        }
         return Json.createObject()
                 .put("code", code)
                 .put("msg", (MESSAGE_PREFIXES.getOrDefault(code, "") + " " + getMessage()).strip());

@@ -37,7 +37,7 @@ public final class AccountHistoryEndpoints {
             LedgerKind.FUNDING,
             "FUNDING_FEE",
             LedgerKind.LIQUIDATION_PENALTY,
-            "INSURANCE_CLEAR",
+            "COMMISSION",
             LedgerKind.INSURANCE,
             "INSURANCE_CLEAR",
             LedgerKind.HAIRCUT,

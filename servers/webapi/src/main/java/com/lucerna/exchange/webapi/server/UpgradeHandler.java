@@ -6,6 +6,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
@@ -82,6 +83,9 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         var config = WebSocketServerProtocolConfig.newBuilder()
                 .websocketPath("/")
                 .checkStartsWith(true)
+                .sendCloseFrame(new WebSocketCloseStatus(
+                        WebSocketCloseStatus.ENDPOINT_UNAVAILABLE.code(),
+                        "the gateway restarts or stops, or this connection has reached a limit"))
                 .maxFramePayloadLength(WebServer.MAX_REQUEST_BYTES)
                 .build();
         context.pipeline()

@@ -100,8 +100,17 @@ public final class WebApi {
         addPublic("GET /fapi/v1/insuranceBalance", ALL_MARKETS_WEIGHT, markets::getInsuranceBalance);
         addPublic("GET /sapi/v1/system/status", 1, _ -> markets.getSystemStatus());
         addPublic("GET /sapi/v1/capital/config/getall", 1, _ -> markets.listCurrencies());
-        // CCXT asks for the pairs of spot margin trading when it loads the markets.
-        addPublic("GET /sapi/v1/margin/allPairs", 1, _ -> completedFuture(Json.createArray(Stream.empty())));
+        // CCXT asks for the pairs of spot margin trading when it loads the markets, and its class binance for all kinds
+        // of market.
+        for (String route : List.of("GET /sapi/v1/margin/allPairs", "GET /sapi/v1/margin/isolated/allPairs")) {
+            addPublic(route, 1, _ -> completedFuture(Json.createArray(Stream.empty())));
+        }
+        for (String route : List.of("GET /api/v3/exchangeInfo", "GET /dapi/v1/exchangeInfo")) {
+            addPublic(
+                    route,
+                    1,
+                    _ -> completedFuture(Json.createObject().set("symbols", Json.createArray(Stream.empty()))));
+        }
 
         var orders = new OrderEndpoints(accounts.getState().getCatalog());
         addCommand("POST /fapi/v1/order", orders::placeOrder);

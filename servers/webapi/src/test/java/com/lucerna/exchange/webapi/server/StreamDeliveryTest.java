@@ -84,6 +84,15 @@ class StreamDeliveryTest {
         assertThat(socket.readMessage().has("closeReason")).isTrue();
     }
 
+    @Test
+    void closesAStreamWithAReasonWhenTheGatewayStops() throws Exception {
+        TestConnection socket = subscribe(fixture, "m1@trade");
+
+        fixture.server.close();
+
+        assertThat(socket.readMessage().get("closeReason").asString()).contains("the gateway restarts");
+    }
+
     /** The three cases run together, because each takes the stall timeout. */
     @Test
     void closesStalledStreamsAndKeepsQuietOnes() throws Exception {

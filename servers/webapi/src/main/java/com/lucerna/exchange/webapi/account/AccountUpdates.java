@@ -1,0 +1,91 @@
+package com.lucerna.exchange.webapi.account;
+
+import com.lucerna.exchange.webapi.call.Json;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Merges a burst of position changes into one {@code ACCOUNT_UPDATE}, and spaces those events. Of the events in one socket read,
+ * CCXT's {@code watchPositions} returns only the first, so that one must have the latest state.
+ */
+final class AccountUpdates {
+    /** Lets the other events of one command arrive. */
+    private static final long BURST_DELAY_MS = 2;
+
+    private static final long MIN_INTERVAL_MS = 50;
+
+    /** The account's cash after an event, and the event's reason and time. */
+    record Balance(String reason, long cash, long isolatedCash, long change, long timeMs) {}
+
+    private final String quoteAsset;
+    private final ObjLongConsumer<ObjectNode> publisher;
+    private final Map<Integer, ObjectNode> positionsByMarketId = new LinkedHashMap<>();
+    private Balance latestBalance = new Balance("", 0, 0, 0, 0);
+    private String pendingReason = "";
+    private ObjLongConsumer<Runnable> scheduler = (action, _) -> action.run();
+    private boolean isScheduled;
+
+    /** {@code publisher} takes an event's fields and time. */
+    AccountUpdates(String quoteAsset, ObjLongConsumer<ObjectNode> publisher) {
+        this.quoteAsset = quoteAsset;
+        this.publisher = publisher;
+    }
+
+    /** {@code taskScheduler} takes an action and its delay in milliseconds. */
+    void setScheduler(ObjLongConsumer<Runnable> taskScheduler) {
+        scheduler = taskScheduler;
+    }
+
+    /** The merged event has the reason {@code ORDER} if any of its changes has. */
+    void addPosition(int marketId, ObjectNode position, Balance balance) {
+        if (positionsByMarketId.isEmpty() || !pendingReason.equals("ORDER")) {
+            pendingReason = balance.reason();
+        }
+        positionsByMarketId.put(marketId, position);
+        latestBalance = balance;
+        scheduleFlush(BURST_DELAY_MS);
+    }
+
+    /** A change of cash with an amount is neither merged nor delayed. */
+    void publishBalance(Balance balance) {
+        flushPositions();
+        publishUpdate(balance.reason(), balance);
+        scheduleFlush(MIN_INTERVAL_MS);
+    }
+
+    void flushPositions() {
+        if (!positionsByMarketId.isEmpty()) {
+            publishUpdate(pendingReason, latestBalance);
+        }
+    }
+
+    private void scheduleFlush(long delayMs) {
+        if (!isScheduled) {
+            isScheduled = true;
+            scheduler.accept(this::runFlush, delayMs);
+        }
+    }
+
+    private void runFlush() {
+        isScheduled = false;
+        if (!positionsByMarketId.isEmpty()) {
+            flushPositions();
+            scheduleFlush(MIN_INTERVAL_MS);
+        }
+    }
+
+    private void publishUpdate(String reason, Balance balance) {
+        ObjectNode fields =
+                Json.createObject().put("m", reason).set("P", Json.createArray(positionsByMarketId.values().stream()));
+        positionsByMarketId.clear();
+        fields.putArray("B")
+                .addObject()
+                .put("a", quoteAsset)
+                .put("wb", Json.formatCash(balance.cash()))
+                .put("cw", Json.formatCash(balance.cash() - balance.isolatedCash()))
+                .put("bc", Json.formatCash(balance.change()));
+        publisher.accept(fields, balance.timeMs());
+    }
+}
