@@ -131,7 +131,9 @@ final class Matching {
         } else {
             finishOrder(order, stopReason, restReason, listedPriceTicks);
         }
-        tradedAccounts.add(order.account);
+        if (stepCount > 0 || order.isReduceOnly || !state.hasRules(RulesVersion.V6)) {
+            tradedAccounts.add(order.account);
+        }
         tradedAccounts.forEach(account -> registry.trimReduceOnlyOrders(account, order.market));
         state.workCount = stepCount;
         chargeSteps(order.account, stepCount + lapsedCount);
