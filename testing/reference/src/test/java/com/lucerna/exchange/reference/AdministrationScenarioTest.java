@@ -23,8 +23,10 @@ import org.junit.jupiter.api.Test;
 final class AdministrationScenarioTest extends ScenarioSupport {
     @Test
     void listsSparseAccountsInPages() {
-        List<Integer> accountIds = IntStream.rangeClosed(1, 1_002)
-                .mapToObj(index -> index * 15_000 + (index > 500 ? Limits.LAST_ENGINE_ID : 0))
+        // The first page crosses both reserved ranges.
+        List<Integer> accountIds = IntStream.of(0, Limits.LAST_ENGINE_ID, Limits.LAST_OWNER_KEY_ID)
+                .flatMap(baseId -> IntStream.rangeClosed(1, 334).map(index -> baseId + index * 15_000))
+                .boxed()
                 .toList();
         driver.createTraders(accountIds, 7);
 

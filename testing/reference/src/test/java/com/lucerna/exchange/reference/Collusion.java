@@ -43,6 +43,8 @@ final class Collusion implements AutoCloseable {
     private static final long DEPOSIT = 1_000_000_000;
     private static final int FUND_KEY_ID = 1_000_000;
     private static final int MANAGER_KEY_ID = 5_000;
+    private static final int SEQUENTIAL_SUB_ACCOUNT_ID = MANAGER_KEY_ID + 1;
+    private static final int ENGINE_SUB_ACCOUNT_ID = Limits.FIRST_ENGINE_ID;
     private static final List<Integer> MARKET_IDS = List.of(1, 2);
 
     private final boolean actsDuringGrace;
@@ -121,18 +123,24 @@ final class Collusion implements AutoCloseable {
         driver.administerExchange(
                 Commands.encodeIssueKey(MANAGER_KEY_ID, colluderIds.getFirst(), OwnerCommands.OWNER_SCOPES));
         driver.logInKey(MANAGER_KEY_ID, false);
-        for (int id = MANAGER_KEY_ID + 1; id <= MANAGER_KEY_ID + 2; id++) {
-            EncodedMessage creation = OwnerCommands.encodeCreateSubAccount("a" + id, id);
-            driver.createWithSequentialIds(() -> driver.sendCommand(MANAGER_KEY_ID, creation));
-            driver.administerExchange(Commands.encodeIssueKey(id, id, ExchangeDriver.TRADER_SCOPES));
+        driver.createWithSequentialIds(() -> createSubAccount(SEQUENTIAL_SUB_ACCOUNT_ID));
+        createSubAccount(ENGINE_SUB_ACCOUNT_ID);
+        // The administrator creates later colluders after the last id of the list.
+        for (int id : List.of(ENGINE_SUB_ACCOUNT_ID, SEQUENTIAL_SUB_ACCOUNT_ID)) {
+            driver.createWithSequentialIds(
+                    () -> driver.administerExchange(Commands.encodeIssueKey(id, id, ExchangeDriver.TRADER_SCOPES)));
             driver.logInKey(id, false);
             colluderIds.add(id);
         }
     }
 
+    private void createSubAccount(int accountId) {
+        driver.sendCommand(MANAGER_KEY_ID, OwnerCommands.encodeCreateSubAccount("a" + accountId, accountId));
+    }
+
     /** Transfers all that the engine allows, whatever it reports as withdrawable, and returns whether that was anything. */
     boolean transferMost() {
-        List<Integer> accountIds = List.of(colluderIds.getFirst(), MANAGER_KEY_ID + 1, MANAGER_KEY_ID + 2);
+        List<Integer> accountIds = List.of(colluderIds.getFirst(), ENGINE_SUB_ACCOUNT_ID, SEQUENTIAL_SUB_ACCOUNT_ID);
         int sourceId = draws.pickElement(accountIds);
         int targetId = draws.pickElement(accountIds);
         List<EncodedMessage> transfers = LongStream.iterate(1L << 42, amount -> amount > 0, amount -> amount / 2)

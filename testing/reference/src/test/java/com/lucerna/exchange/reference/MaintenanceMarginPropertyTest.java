@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -37,7 +38,7 @@ final class MaintenanceMarginPropertyTest {
     /** A scan of this many accounts takes several slices, so commands execute between them. */
     private static final int TRADER_COUNT = 300;
 
-    private static final int SUB_ACCOUNT_ID = FIRST_TRADER_ID + TRADER_COUNT;
+    private static final int END_TRADER_ID = FIRST_TRADER_ID + TRADER_COUNT;
     private static final int MARKET_COUNT = 3;
     private static final int STEP_COUNT = 3_000;
     private static final long NOTIONAL_PER_LOT_TICK = 10_000;
@@ -50,6 +51,7 @@ final class MaintenanceMarginPropertyTest {
     private final int[] pricesTicks = new int[MARKET_COUNT + 1];
     private final Set<Integer> haltedMarketIds = new HashSet<>();
     private long graceEndTimeMs;
+    private int subAccountId;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("margin.seedCount", 3));
@@ -60,7 +62,7 @@ final class MaintenanceMarginPropertyTest {
         driver.createTrader(ORACLE_ID, 0);
         driver.createTrader(OWNER_ID, ScenarioSupport.convertToCash(1_000_000));
         driver.createTraders(
-                IntStream.range(FIRST_TRADER_ID, SUB_ACCOUNT_ID).boxed().toList(), ScenarioSupport.convertToCash(500));
+                IntStream.range(FIRST_TRADER_ID, END_TRADER_ID).boxed().toList(), ScenarioSupport.convertToCash(500));
     }
 
     @AfterEach
@@ -81,7 +83,11 @@ final class MaintenanceMarginPropertyTest {
         for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
             if (stepIndex == STEP_COUNT / 2) {
                 executor.setRulesVersion(RulesVersion.CURRENT);
-                createSubAccount();
+                if (seed % 2 == 0) {
+                    createSubAccount(Limits.FIRST_ENGINE_ID);
+                } else {
+                    driver.createWithSequentialIds(() -> createSubAccount(END_TRADER_ID));
+                }
             } else if (stepIndex > STEP_COUNT / 2) {
                 executeVersion5Step(random);
             } else if (random.nextInt(60) == 0) {
@@ -126,29 +132,28 @@ final class MaintenanceMarginPropertyTest {
         int[] bids = {pricesTicks[marketId] * 97 / 100, random.nextInt(1, 30)};
         int[] asks = {pricesTicks[marketId] * 103 / 100, random.nextInt(1, 30)};
         switch (random.nextInt(20)) {
-            case 0 -> transferCash(OWNER_ID, SUB_ACCOUNT_ID, ScenarioSupport.convertToCash(5_000));
+            case 0 -> transferCash(OWNER_ID, subAccountId, ScenarioSupport.convertToCash(5_000));
             case 1 ->
                 transferCash(
-                        SUB_ACCOUNT_ID,
+                        subAccountId,
                         OWNER_ID,
-                        driver.queryAccount(SUB_ACCOUNT_ID).withdrawable());
-            case 2 -> executeTrade(random, SUB_ACCOUNT_ID, marketId);
+                        driver.queryAccount(subAccountId).withdrawable());
+            case 2 -> executeTrade(random, subAccountId, marketId);
             case 3, 4, 5 ->
                 driver.sendCommand(drawTraderId(random), QuoteMessages.encodeMassQuote(marketId, 1, bids, asks));
             default -> {}
         }
     }
 
-    private void createSubAccount() {
+    private void createSubAccount(int accountId) {
+        subAccountId = accountId;
         driver.administerExchange(Commands.encodeIssueKey(MANAGER_KEY_ID, OWNER_ID, OwnerCommands.OWNER_SCOPES));
         driver.logInKey(MANAGER_KEY_ID, false);
-        driver.createWithSequentialIds(() -> {
-            driver.sendCommand(MANAGER_KEY_ID, OwnerCommands.encodeCreateSubAccount("bot", SUB_ACCOUNT_ID));
-            driver.sendCommand(
-                    MANAGER_KEY_ID,
-                    OwnerCommands.encodeCreateKey(SUB_ACCOUNT_ID, OwnerCommands.READ_AND_TRADE_SCOPES, SUB_ACCOUNT_ID));
-        });
-        driver.logInKey(SUB_ACCOUNT_ID, false);
+        driver.sendCommand(MANAGER_KEY_ID, OwnerCommands.encodeCreateSubAccount("bot", subAccountId));
+        driver.sendCommand(
+                MANAGER_KEY_ID,
+                OwnerCommands.encodeCreateKey(subAccountId, OwnerCommands.READ_AND_TRADE_SCOPES, subAccountId));
+        driver.logInKey(subAccountId, false);
     }
 
     private void transferCash(int sourceId, int targetId, long amount) {
@@ -217,8 +222,10 @@ final class MaintenanceMarginPropertyTest {
     private void checkAccounts() {
         if (driver.getTimeMs() >= graceEndTimeMs) {
             driver.drainPendingWork();
-            IntStream.rangeClosed(FIRST_TRADER_ID, driver.queryExchange().maxAccountId())
-                    .forEach(this::checkAccount);
+            IntStream.range(FIRST_TRADER_ID, END_TRADER_ID).forEach(this::checkAccount);
+            if (subAccountId != 0) {
+                checkAccount(subAccountId);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
@@ -225,6 +226,19 @@ class OwnerKeyScenarioTest {
                                         .code()
                                 == ResultCode.OK))
                 .hasSize(16);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-sessions-revoked-keys-use-up-the-quota", message = "the creation of a key")
+    void anOwnerCanKeepReplacingItsOnlyKey() {
+        for (int count = 0; count < 300; count++) {
+            ResultDecoder creation = sendAsOwner(signKeyCreation(OWNER_ID, 0));
+            assertThat(creation.code()).as("the creation of a key").isEqualTo(ResultCode.OK);
+            int keyId = (int) creation.value();
+            assertThat(sendAsOwner(signRequest(OwnerAction.REVOKE_KEY, request -> request.targetId(keyId)))
+                            .code())
+                    .isEqualTo(ResultCode.OK);
+        }
     }
 
     @Test

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -93,11 +94,13 @@ abstract class ScenarioSupport {
             ExchangeReplyDecoder exchange = closedDriver.queryExchange();
             long equitySum = 0;
             Map<Integer, Long> netLots = new TreeMap<>();
-            for (int accountId : IntStream.concat(
+            int minEngineId = Math.max(Limits.FIRST_ENGINE_ID, exchange.maxAccountId() + 1);
+            PrimitiveIterator.OfInt accountIds = IntStream.concat(
                             IntStream.rangeClosed(0, exchange.maxAccountId()),
-                            IntStream.rangeClosed(Limits.FIRST_ENGINE_ID, exchange.maxEngineAccountId()))
-                    .distinct()
-                    .toArray()) {
+                            IntStream.rangeClosed(minEngineId, exchange.maxEngineAccountId()))
+                    .iterator();
+            while (accountIds.hasNext()) {
+                int accountId = accountIds.nextInt();
                 if (executor.answerQuery(accountId, Queries.ACCOUNT).createDecoder()
                         instanceof AccountReplyDecoder account) {
                     equitySum += account.equity();

@@ -42,7 +42,7 @@ final class WindowControls {
         this.marksTicks = marksTicks;
     }
 
-    /** The first two of the {@code traderCount} existing accounts own the {@code subAccountCount} that follow them. */
+    /** The first two of the {@code traderCount} existing accounts own the {@code subAccountCount} that follow them. Half of those have ids of the engine's range. */
     void createSubAccounts(int traderCount, int subAccountCount) {
         for (int index = 0; index < traderCount; index++) {
             int accountId = firstAccountId + index;
@@ -55,14 +55,12 @@ final class WindowControls {
         }
         for (int index = 0; index < subAccountCount; index++) {
             Trader owner = traders.get(index % OWNER_COUNT);
-            int accountId = createId(owner, OwnerCommands.encodeCreateSubAccount("sub" + index, 0));
-            driver.sendCommand(
-                    owner.managerKeyId(),
-                    OwnerCommands.encodeTransfer(owner.accountId(), accountId, 1L << draws.drawInt(26, 40), ""));
-            traders.add(new Trader(
-                    accountId,
-                    owner.managerKeyId(),
-                    List.of(createKey(owner, accountId), createKey(owner, accountId))));
+            String name = "sub" + index;
+            if (index < subAccountCount / 2) {
+                driver.createWithSequentialIds(() -> createSubAccount(owner, name));
+            } else {
+                createSubAccount(owner, name);
+            }
         }
         for (int feeTier = 1; feeTier <= FEE_TIER_COUNT; feeTier++) {
             driver.administerExchange(OwnerCommands.encodeSetFeeTier(feeTier, -40 * feeTier, 100 * feeTier));
@@ -72,14 +70,28 @@ final class WindowControls {
         }
     }
 
-    int drawKeyId(int accountId) {
-        List<Integer> keyIds = traders.get(accountId - firstAccountId).keyIds();
+    private void createSubAccount(Trader owner, String name) {
+        int accountId = createId(owner, OwnerCommands.encodeCreateSubAccount(name, 0));
+        driver.sendCommand(
+                owner.managerKeyId(),
+                OwnerCommands.encodeTransfer(owner.accountId(), accountId, 1L << draws.drawInt(26, 40), ""));
+        traders.add(new Trader(
+                accountId, owner.managerKeyId(), List.of(createKey(owner, accountId), createKey(owner, accountId))));
+    }
+
+    int getAccountId(int traderIndex) {
+        return traders.get(traderIndex).accountId();
+    }
+
+    int drawKeyId(int traderIndex) {
+        List<Integer> keyIds = traders.get(traderIndex).keyIds();
         return keyIds.get(draws.drawInt(0, keyIds.size() - 1));
     }
 
     void changeState() {
-        Trader trader = traders.get(draws.drawInt(0, traders.size() - 1));
-        int keyId = drawKeyId(trader.accountId());
+        int traderIndex = draws.drawInt(0, traders.size() - 1);
+        Trader trader = traders.get(traderIndex);
+        int keyId = drawKeyId(traderIndex);
         int marketId = draws.drawInt(1, marksTicks.size());
         switch (draws.drawInt(0, 11)) {
             case 0, 1, 2 -> changeControl(trader, keyId);

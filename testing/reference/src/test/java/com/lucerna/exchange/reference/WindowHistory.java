@@ -111,9 +111,10 @@ final class WindowHistory {
                     inputs.add(Inputs.encodeSource(draws.drawInt(0, 3)));
                 }
                 // The accounts take turns, so that some are only makers in a window.
-                int accountId = FIRST_ACCOUNT_ID + (index / 25 + draws.drawInt(0, accountCount / 2)) % accountCount;
+                int traderIndex = (index / 25 + draws.drawInt(0, accountCount / 2)) % accountCount;
+                int accountId = getAccountId(traderIndex);
                 inputs.add(driver.encodeNextRequests(
-                        drawKeyId(accountId),
+                        drawKeyId(traderIndex),
                         Stream.generate(() -> drawCommand(accountId))
                                 .limit(draws.pickOne(1, 1, 2, 6))
                                 .toList()));
@@ -129,8 +130,12 @@ final class WindowHistory {
         }
     }
 
-    private int drawKeyId(int accountId) {
-        return controls == null ? accountId : controls.drawKeyId(accountId);
+    private int getAccountId(int traderIndex) {
+        return controls == null ? FIRST_ACCOUNT_ID + traderIndex : controls.getAccountId(traderIndex);
+    }
+
+    private int drawKeyId(int traderIndex) {
+        return controls == null ? getAccountId(traderIndex) : controls.drawKeyId(traderIndex);
     }
 
     private void setUpExchange() {
@@ -174,10 +179,10 @@ final class WindowHistory {
             }
         }
         if (controls != null) {
-            driver.createWithSequentialIds(() -> controls.createSubAccounts(traderCount, accountCount - traderCount));
+            controls.createSubAccounts(traderCount, accountCount - traderCount);
         }
         for (int index = 0; index < accountCount; index++) {
-            ordersByAccountId.put(FIRST_ACCOUNT_ID + index, new ArrayList<>());
+            ordersByAccountId.put(getAccountId(index), new ArrayList<>());
         }
         driver.sendCommand(FIRST_ACCOUNT_ID, Commands.encodePriceReport(marksTicks));
     }
