@@ -131,8 +131,13 @@ public final class AccountSessions {
     /** Only a command replaces an owner's only session in use. Otherwise streams that reconnect would replace each other. */
     private void admitExcessKey(boolean isCommand) {
         Int2IntCounterMap countsByOwnerId = countSessionsByOwner();
+        // A refused login leaves a closed session, whose replacement makes no room.
+        List<WebAccount> openAccounts = accountsByKeyId.values().stream()
+                .filter(account -> !account.isClosed())
+                .toList();
         if (!isCommand
-                && accountsByKeyId.values().stream()
+                && openAccounts.size() >= maxSessions
+                && openAccounts.stream()
                         .allMatch(account -> isInUse(account)
                                 && (isLoggingIn(account) || countsByOwnerId.get(account.getOwnerId()) == 1))) {
             throw new ApiException(
@@ -171,7 +176,8 @@ public final class AccountSessions {
     }
 
     private static Comparator<WebAccount> createEvictionOrder(Int2IntCounterMap countsByOwnerId) {
-        return Comparator.comparing(AccountSessions::isInUse)
+        return Comparator.comparing((WebAccount account) -> !account.isClosed())
+                .thenComparing(AccountSessions::isInUse)
                 .thenComparingInt(account -> -countsByOwnerId.get(account.getOwnerId()))
                 .thenComparing(WebAccount::isBusy)
                 .thenComparingLong(account -> account.lastUseMs);

@@ -6,6 +6,8 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -72,6 +74,28 @@ class OwnerBudgetTest {
         assertThat(callUntilAnswered(connection, 900, "DELETE", "v1/allOpenOrders", "symbol=M1")
                         .status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aRevokedKeyNeitherReplacesAStreamNorAdmitsAReadThatDoes() throws Exception {
+        List<TestConnection> streams = new ArrayList<>();
+        for (int accountId = 2; accountId < 2 + MAX_SESSIONS; accountId++) {
+            streams.add(openStream(100 * accountId));
+        }
+        fixture.shard.revokedKeyIds.add(800);
+
+        assertThat(callUntilAnswered(connection, 800, "DELETE", "v1/allOpenOrders", "symbol=M1")
+                        .status())
+                .isEqualTo(401);
+
+        assertThat(sendCall(connection, 900, "GET", "v1/accountConfig", "")
+                        .body()
+                        .toString())
+                .contains("max_sessions");
+        fixture.runOnShard(fixture.shard::publishToAccountSubscribers);
+        for (TestConnection stream : streams) {
+            assertThat(stream.readMessage().path("e").asString()).isEqualTo("ACCOUNT_UPDATE");
+        }
     }
 
     @Test

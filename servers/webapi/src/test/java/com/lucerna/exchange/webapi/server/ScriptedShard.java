@@ -80,6 +80,7 @@ final class ScriptedShard implements LinkListener {
     /** The connection number of the last accepted login of each slot but 0. */
     final Map<Integer, Long> connectionNumbersBySlot = new ConcurrentHashMap<>();
 
+    final Set<Integer> revokedKeyIds = ConcurrentHashMap.newKeySet();
     final ScriptedOrders orders = new ScriptedOrders();
     volatile boolean isCutOff;
     volatile boolean isOutcomeUnknown;
@@ -273,6 +274,9 @@ final class ScriptedShard implements LinkListener {
                 .connectionNumber(Math.max(lastNumber, login.connectionNumber()))
                 .lastSequence(0)
                 .timeMs(0);
+        if (revokedKeyIds.contains(login.keyId())) {
+            reply.status(LoginStatus.UNKNOWN_KEY);
+        }
         reply.scopes().read(hasReadScope);
         send(link, reply);
     }
