@@ -3,13 +3,16 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
@@ -252,6 +255,23 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
         assertThat(queryOrders().next().updateTimeMs()).isZero();
         serveFor(500);
         assertThat(queryOrders().count()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-clients-lead-14-cancelled-order-lacks-update-time",
+            message = "update time before the removal")
+    void queryReportsTheTimeOfAMassCancel() {
+        createAmpleTraders(A);
+        sendCommands(A, 5_000, _ -> createOrder(Side.BUY, 1, 99).encodeCommand());
+        placeOrder(A, Side.BUY, 1, 99, order -> order.clientOrderId = CLIENT_ORDER_ID);
+
+        driver.sendCommand(A, Commands.encodeMassCancel(0, SideFilter.BOTH));
+
+        assertThat(queryOrders().next().status()).isEqualTo(OrderStatus.CANCELLED);
+        assertThat(queryOrders().next().updateTimeMs())
+                .as("update time before the removal")
+                .isEqualTo(driver.getTimeMs());
     }
 
     @Test

@@ -8,8 +8,10 @@ import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.LedgerEntry;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.MarketParameters;
@@ -148,6 +150,49 @@ final class ScriptedHistoryTest {
                     history.readPage(TRADER, HistoryQuery.ORDERS.withPeriod(0, history.getTimeMs(1) - 1));
             assertThat(beforePlacement.rows()).isEmpty();
             assertThat(beforePlacement.gaps()).hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ledger-08-retention-makes-empty-lists-errors", message = "gaps before any expiry")
+    void reportsNoGapBeforeTheFirstEntryHasExpired() throws IOException {
+        try (var history =
+                new ArchivedHistory(directory, RulesVersion.CURRENT, ScriptedHistoryTest::executeTakerFill)) {
+            history.archiveEntries(0, history.getEntryCount());
+            assertThat(history.readPage(TRADER, HistoryQuery.FILLS).gaps()).isEmpty();
+
+            history.expiryTimeMs = history.getTimeMs(1) - 1;
+
+            assertThat(history.readPage(TRADER, HistoryQuery.FILLS).gaps())
+                    .as("gaps before any expiry")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-clients-lead-11-trailing-stop-has-two-trigger-prices", message = "archived firing price")
+    void reportsThePriceAtWhichATrailingStopFired() throws IOException {
+        try (var history = new ArchivedHistory(directory, RulesVersion.CURRENT, driver -> {
+            executeTakerFill(driver);
+            var stop = new OrderRequest(1, Side.SELL, 5, 0);
+            stop.isStop = true;
+            stop.isMarket = true;
+            stop.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+            stop.callbackPpm = 20_000;
+            stop.clientOrderId = "trailing";
+            driver.sendCommand(TRADER, stop.encodeCommand());
+            driver.sendCommand(TRADER, Commands.encodePriceReport(Map.of(1, 10_400L)));
+            driver.sendCommand(COUNTERPARTY, new OrderRequest(1, Side.BUY, 5, 10_100).encodeCommand());
+            driver.sendCommand(TRADER, Commands.encodePriceReport(Map.of(1, 10_100L)));
+            driver.drainPendingWork();
+        })) {
+            history.archiveEntries(0, history.getEntryCount());
+            List<OrderState> stops = history.readRows(TRADER, HistoryQuery.ORDERS.withClientOrderId("trailing"));
+            assertThat(stops).extracting(OrderState::filledLots).containsExactly(5L);
+
+            assertThat(stops.getFirst().computeFiringPriceTicks())
+                    .as("archived firing price")
+                    .isEqualTo(10_192);
         }
     }
 

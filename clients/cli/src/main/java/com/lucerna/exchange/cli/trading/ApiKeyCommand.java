@@ -2,6 +2,7 @@ package com.lucerna.exchange.cli.trading;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.cli.ExitCodes;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
@@ -99,10 +100,10 @@ public final class ApiKeyCommand implements Subcommand {
                         "account=" + accountId + " "
                                 + formatKey(client.getCreatedKey((int) result.value()), publicKey));
             } catch (ExchangeException failure) {
-                throw new UserInputException(
-                        "created key=" + result.value() + ", but cannot read its secret: " + failure.getMessage()
-                                + "; see 'lucerna api-key show'",
-                        failure);
+                return reportFailure(
+                        "error: created key=" + result.value() + ", but cannot read its secret: " + failure.getMessage()
+                                + "; see 'lucerna api-key show', which needs the read scope",
+                        ExitCodes.OUTPUT_FAILED);
             }
         }
 

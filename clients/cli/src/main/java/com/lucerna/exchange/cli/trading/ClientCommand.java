@@ -89,7 +89,7 @@ abstract class ClientCommand implements Callable<Integer> {
         };
     }
 
-    private int reportFailure(String message, int exitCode) {
+    final int reportFailure(String message, int exitCode) {
         Objects.requireNonNull(spec).commandLine().getErr().println(message);
         return exitCode;
     }

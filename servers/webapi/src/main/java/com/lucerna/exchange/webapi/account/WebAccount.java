@@ -31,6 +31,7 @@ public final class WebAccount {
     public final int keyId;
     public final AsyncSession session;
     public final UserStream stream;
+    public final EpochClock clock;
     public final ListenKeyLease listenKeyLease;
     public final MatchingCommands matchingCommands;
     public final UnknownPlacements unknownPlacements;
@@ -64,6 +65,7 @@ public final class WebAccount {
         this.timeouts = new CallTimeouts(group);
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
+        this.clock = clock;
         this.unknownPlacements = new UnknownPlacements(group);
         this.recentCancels = new RecentCancels(clock);
         this.feed = new AccountFeed(group, options, stream, feedGroups, this::advanceListenKey);

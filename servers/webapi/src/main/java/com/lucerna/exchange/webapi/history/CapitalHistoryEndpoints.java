@@ -46,7 +46,8 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
                         parameters.getLong("startTime", 0),
                         parameters.getLong("endTime", Long.MAX_VALUE),
                         _ -> true,
-                        limit)
+                        limit,
+                        parameters.has("startTime"))
                 .thenCombine(
                         account.session.getFirstLogin(),
                         (entries, accountId) -> Json.writeArray(entries.stream()
@@ -70,7 +71,8 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
                                 startTimeMs,
                                 Long.MAX_VALUE,
                                 entry -> entry.sequence() <= state.sequence(),
-                                readCount)
+                                readCount,
+                                parameters.has("startTime") || parameters.has("endTime"))
                         .thenCompose(entries -> registry.startRead(client -> {
                             var settlement = new Settlement(
                                     client.getWallet(state.accountId()).paidTotal(),
@@ -116,10 +118,13 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
             long startTimeMs,
             long endTimeMs,
             Predicate<LedgerEntry> filter,
-            int limit) {
-        return new HistoryWindow<>(account.session, LedgerEntry::timeMs, filter, 0, limit, /* isFromStart= */ false)
-                .readRows(HistoryQuery.LEDGER.withLedgerKinds(Set.of(kind)).withPeriod(startTimeMs, endTimeMs))
-                .thenApply(List::reversed);
+            int limit,
+            boolean refusesGaps) {
+        var window =
+                new HistoryWindow<>(account.session, LedgerEntry::timeMs, filter, 0, limit, /* isFromStart= */ false);
+        HistoryQuery<LedgerEntry> query =
+                HistoryQuery.LEDGER.withLedgerKinds(Set.of(kind)).withPeriod(startTimeMs, endTimeMs);
+        return (refusesGaps ? window.readCompleteRows(query) : window.readRows(query)).thenApply(List::reversed);
     }
 
     private ObjectNode formatEntry(LedgerEntry entry, long id, int accountId) {

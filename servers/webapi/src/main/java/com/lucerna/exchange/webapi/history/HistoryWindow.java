@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -26,6 +27,9 @@ import java.util.function.ToLongFunction;
  */
 public final class HistoryWindow<T> {
     private static final Comparator<HistoryPage.Gap> GAP_ORDER = Comparator.comparingLong(HistoryPage.Gap::toTimeMs);
+    /** The shortest retention, less a margin for clocks. A gap that ends later is not that of a retention. */
+    private static final long MIN_EXPIRED_AGE_MS = TimeUnit.HOURS.toMillis(23);
+
     private static final int MAX_PAGE_COUNT = 16;
     private static final long RATE_LIMIT_DELAY_MS = 100;
     private static final int MAX_RATE_LIMIT_RETRY_COUNT = 50;
@@ -67,7 +71,12 @@ public final class HistoryWindow<T> {
      * {@code filter}. The engine must not know it any more.
      */
     public static CompletableFuture<Optional<OrderState>> findClosedOrder(
-            AsyncSession session, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
+            AsyncSession session,
+            long nowMs,
+            int marketId,
+            long orderId,
+            String clientOrderId,
+            Predicate<OrderState> filter) {
         if (orderId < 0) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -93,7 +102,7 @@ public final class HistoryWindow<T> {
                         return order;
                     }
                     HistoryPage.Gap gap = window.gaps.getLast();
-                    throw gap.fromTimeMs() == 0
+                    throw gap.fromTimeMs() == 0 && nowMs - gap.toTimeMs() >= MIN_EXPIRED_AGE_MS
                             ? new ApiException(
                                     ApiException.NO_SUCH_ORDER,
                                     "The order does not exist, or it closed before the archive's start at time="
@@ -148,6 +157,16 @@ public final class HistoryWindow<T> {
     /** Returns the rows, the oldest first. */
     CompletableFuture<List<T>> readRows(HistoryQuery<T> query) {
         return readPages((isFromStart ? query : query.withNewestFirst()), 1).thenApply(_ -> selectRows());
+    }
+
+    /** As {@link #readRows}, but fails if a gap leaves fewer than {@code limit} rows. */
+    CompletableFuture<List<T>> readCompleteRows(HistoryQuery<T> query) {
+        return readRows(query).thenApply(selectedRows -> {
+            if (!gaps.isEmpty() && selectedRows.size() < limit) {
+                throw createGapError(gaps.getLast());
+            }
+            return selectedRows;
+        });
     }
 
     /** Only the first page is sized for the limit, because {@code rowFilter} may drop any number of rows. */

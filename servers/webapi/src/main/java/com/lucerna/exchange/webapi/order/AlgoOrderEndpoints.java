@@ -4,7 +4,6 @@ import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.RecentCancels.CancelKey;
 import com.lucerna.exchange.webapi.account.WebAccount;
@@ -15,9 +14,10 @@ import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
-import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
@@ -111,6 +111,7 @@ public final class AlgoOrderEndpoints {
 
     /** Each stop takes a cancel of its own, also one that has fired and rests. One that has closed meanwhile is no failure. */
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol"));
         var scope = new Parameters(Map.of("symbol", parameters.getText("symbol")));
         return ticket.waitForEarlierResults()
                 .thenCompose(_ -> account.limitLists(() -> orders.readStops(account, scope)))
@@ -119,24 +120,34 @@ public final class AlgoOrderEndpoints {
                         .map(order -> tryCancel(account, order))
                         .toList())))
                 .thenApply(outcomes -> {
-                    int failureCount = Collections.frequency(outcomes, false);
-                    if (failureCount > 0) {
-                        throw new ApiException(
-                                ApiException.OUTCOME_UNKNOWN,
-                                failureCount + " of " + outcomes.size()
-                                        + " orders may still be open. Repeat the call.");
-                    }
+                    checkCancels(outcomes);
                     return Json.createObject()
                             .put("code", 200)
                             .put("msg", "All open conditional orders are cancelled.");
                 });
     }
 
-    private static CompletableFuture<Boolean> tryCancel(WebAccount account, OrderState order) {
-        return account.session
-                .submit(new Commands().cancelOrder(order.orderId(), ""))
-                .getFirst()
-                .handle((result, _) -> result != null && (result.isOk() || result.code() == ResultCode.ORDER_NOT_OPEN));
+    /** Throws the first error if no cancel took or may take effect, and an unknown outcome for any other failure. */
+    private static void checkCancels(List<Optional<ApiException>> outcomes) {
+        List<ApiException> errors = outcomes.stream().flatMap(Optional::stream).toList();
+        if (errors.isEmpty()) {
+            return;
+        }
+        if (errors.size() == outcomes.size()
+                && errors.stream().map(ApiException::toJson).noneMatch(OrderResults::isOutcomeUnknown)) {
+            throw errors.getFirst();
+        }
+        throw new ApiException(
+                ApiException.OUTCOME_UNKNOWN,
+                errors.size() + " of " + outcomes.size() + " orders may still be open. Repeat the call.");
+    }
+
+    /** Returns the cancel's error, unless the order is closed now. */
+    private static CompletableFuture<Optional<ApiException>> tryCancel(WebAccount account, OrderState order) {
+        return OrderResults.executeCommand(account, new Commands().cancelOrder(order.orderId(), ""))
+                .handle((_, failure) -> Optional.ofNullable(failure)
+                        .map(ApiException::fromFailure)
+                        .filter(error -> error.getCode() != ApiException.UNKNOWN_ORDER));
     }
 
     private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {

@@ -25,6 +25,7 @@ import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -96,13 +97,14 @@ public final class OrderEndpoints {
 
     /** Each item is an amend of its own, with its own reply or error. */
     public CompletableFuture<JsonNode> amendBatch(WebAccount account, Ticket ticket, Parameters parameters) {
-        return ticket.runSteps(parameters
+        return OrderResults.collectBatch(ticket
+                .runSteps(parameters
                         .getArray("batchOrders", MAX_BATCH_LENGTH)
                         .valueStream()
                         .<Function<Ticket, CompletableFuture<JsonNode>>>map(
                                 item -> itemTicket -> amendOrder(account, itemTicket, Parameters.fromJson(item)))
                         .toList())
-                .thenCompose(replies -> OrderResults.collectBatch(replies.stream()));
+                .stream());
     }
 
     /** Checks the parameters of an order, and sends nothing. */
@@ -231,6 +233,7 @@ public final class OrderEndpoints {
                 .filter(parameters::has)
                 .findFirst()
                 .orElse("orderIdList");
+        parameters.checkNames(Set.of("symbol", listName));
         String idName = listName.startsWith("orig") ? "origClientOrderId" : "orderId";
         String symbol = parameters.getText("symbol");
         // Each item starts inside a stage, so that its failure stays its own.
@@ -252,6 +255,7 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol", "spareStops"));
         boolean sparesStops = parameters.getFlag("spareStops");
         return executeInMarket(
                         account,
@@ -264,6 +268,7 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> setCountdown(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol", "countdownTime", "spareStops"));
         long timeoutMs = parameters.getLong("countdownTime");
         boolean sparesStops = parameters.getFlag("spareStops");
         return executeInMarket(
@@ -376,15 +381,29 @@ public final class OrderEndpoints {
         return order.orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, ""));
     }
 
-    /** Reads the archive. If that fails, the order's last event stands in, although it has no creation time. */
+    /**
+     * Reads the archive. If that fails, the last event of the order {@code orderId} stands in, although it has no creation
+     * time. It never does for {@code clientOrderId}, because the feed may have missed a later order with that id.
+     */
     private static CompletableFuture<Optional<OrderState>> findClosedOrder(
             WebAccount account, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
-        return HistoryWindow.findClosedOrder(account.session, marketId, orderId, clientOrderId, filter)
+        return HistoryWindow.findClosedOrder(
+                        account.session, account.clock.time(), marketId, orderId, clientOrderId, filter)
                 .exceptionallyCompose(failure -> {
                     Optional<OrderState> cached = account.stream
                             .findClosedOrder(orderId, clientOrderId)
                             .filter(order -> orderId != 0 || filter.test(order));
-                    return cached.isPresent() ? completedFuture(cached) : CompletableFuture.failedFuture(failure);
+                    if (cached.isPresent() && orderId != 0) {
+                        return completedFuture(cached);
+                    }
+                    if (cached.isPresent()
+                            && ApiException.fromFailure(failure).getCode() == ApiException.NO_SUCH_ORDER) {
+                        throw new ApiException(
+                                ApiException.BAD_PERIOD,
+                                "orderId=" + cached.get().orderId()
+                                        + " had this client order id, but no archive can tell whether a later order has reused it.");
+                    }
+                    return CompletableFuture.failedFuture(failure);
                 });
     }
 

@@ -36,10 +36,17 @@ final class OrderPlacements {
     /** An order as requested. Its client order id is derived if the caller gave none. */
     record NewOrder(OrderState order, OrderParser.Dialect dialect, boolean isIdDerived) {}
 
-    /** The order that a call placed, or with {@code isRetry} the one that an equal call placed earlier. */
-    record Placement(OrderState order, boolean isRetry) {
+    /**
+     * The order that a call placed, or with {@code isRetry} the one that an equal call placed earlier.
+     *
+     * @param hasAllTerms false if the order could not be read, so that its creation time and present price are unknown
+     */
+    record Placement(OrderState order, boolean isRetry, boolean hasAllTerms) {
         JsonNode formatReply(Function<OrderState, JsonNode> formatter) {
             JsonNode reply = formatter.apply(order);
+            if (!hasAllTerms) {
+                ((ObjectNode) reply).remove(List.of("price", "time", "createTime"));
+            }
             return isRetry ? ((ObjectNode) reply).put("isRetry", true) : reply;
         }
     }
@@ -97,7 +104,9 @@ final class OrderPlacements {
                 })
                 .thenCompose(result -> result.code() == ResultCode.DUPLICATE_CLIENT_ORDER_ID
                         ? describeDuplicate(account, order, result, result.retryFlag())
-                        : describeResult(account, order, result).thenApply(state -> new Placement(state, false)));
+                        : describeResult(account, order, result)
+                                .thenApply(
+                                        state -> new Placement(state, /* isRetry= */ false, /* hasAllTerms= */ true)));
     }
 
     private static ApiException createUnknownError(NewOrder order) {
@@ -135,20 +144,23 @@ final class OrderPlacements {
                             + ", and this one placed nothing. Give each order a "
                             + order.dialect().clientIdName() + ".");
         }
-        CompletableFuture<Optional<OrderState>> original = switch (retryFlag) {
-            case YES ->
-                OrderResults.readBack(account, result.orderId())
-                        .thenApply(known ->
-                                known.or(() -> Optional.of(order.order().withResult(result))));
-            case NO -> CompletableFuture.completedFuture(Optional.empty());
-            default -> matchOriginal(account.session.readOrder(result.orderId(), ""), order);
-        };
+        if (retryFlag == Flag.YES) {
+            return OrderResults.readBack(account, result.orderId())
+                    .thenApply(known -> new Placement(
+                            known.orElseGet(() -> order.order().withResult(result)),
+                            /* isRetry= */ true,
+                            known.isPresent()));
+        }
+        CompletableFuture<Optional<OrderState>> original = retryFlag == Flag.NO
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : matchOriginal(account.session.readOrder(result.orderId(), ""), order);
         return original.thenApply(known -> new Placement(
                 known.orElseThrow(() -> new ApiException(
                         ApiException.DUPLICATE_CLIENT_ORDER_ID,
                         "DUPLICATE_CLIENT_ORDER_ID: orderId=" + result.orderId()
                                 + " has this id, and this request placed nothing.")),
-                true));
+                /* isRetry= */ true,
+                /* hasAllTerms= */ true));
     }
 
     /** The engine has no request of an order from before rules version 5 or from over 10 minutes ago, so its present terms decide. */

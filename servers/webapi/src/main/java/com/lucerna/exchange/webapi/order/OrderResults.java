@@ -81,7 +81,7 @@ public final class OrderResults {
                 && ApiException.fromFailure(item.exceptionNow()).isRefusal();
     }
 
-    private static boolean isOutcomeUnknown(JsonNode item) {
+    static boolean isOutcomeUnknown(JsonNode item) {
         int code = item.path("code").asInt(0);
         return code == ApiException.OUTCOME_UNKNOWN || code == ApiException.UNKNOWN;
     }

@@ -20,9 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -126,17 +124,17 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .build(form)
                     .parameters()
                     .forEach((name, list) -> {
-                        String value = getOnlyValue(name, list);
-                        values.put(name, value.equals("null") ? "" : value);
+                        for (String text : list) {
+                            addValue(name, text.equals("null") ? "" : text, values);
+                        }
                     });
         }
     }
 
-    private static String getOnlyValue(String name, List<String> values) {
-        if (Collections.frequency(values, values.getFirst()) < values.size()) {
+    private static void addValue(String name, String value, Map<String, String> values) {
+        if (!values.computeIfAbsent(name, _ -> value).equals(value)) {
             throw new ApiException(ApiException.BAD_PARAMETER, "The parameter " + name + " has more than one value.");
         }
-        return values.getFirst();
     }
 
     /** Removes the first {@code signature} parameter, with the separator before it. */

@@ -64,21 +64,23 @@ public final class CallSequencer {
             });
         }
 
-        /** Runs the steps of one call as calls of their own, in order. This call holds up later ones until it is released. */
-        public <T> CompletableFuture<List<CompletableFuture<T>>> runSteps(
-                List<Function<Ticket, CompletableFuture<T>>> steps) {
-            return waitForEarlierResults().thenApply(_ -> {
-                var sequencer = new CallSequencer();
-                return steps.stream()
-                        .map(step -> {
-                            Ticket ticket = sequencer.addCall(timeouts);
-                            ticket.setSubmitCheck(submitCheck);
-                            return CompletableFuture.completedFuture(ticket)
-                                    .thenCompose(step)
-                                    .whenComplete((_, _) -> ticket.release());
-                        })
-                        .toList();
-            });
+        /** Runs the steps of one call as calls of their own, in order. Later calls submit once the last step has. */
+        public <T> List<CompletableFuture<T>> runSteps(List<Function<Ticket, CompletableFuture<T>>> steps) {
+            var sequencer = new CallSequencer();
+            Ticket earlierCalls = sequencer.addCall(timeouts);
+            var _ = submission.predecessorsDone.thenRun(earlierCalls.submission::markDone);
+            var _ = result.predecessorsDone.thenRun(earlierCalls.result::markDone);
+            List<CompletableFuture<T>> replies = steps.stream()
+                    .map(step -> {
+                        Ticket ticket = sequencer.addCall(timeouts);
+                        ticket.setSubmitCheck(submitCheck);
+                        return CompletableFuture.completedFuture(ticket)
+                                .thenCompose(step)
+                                .whenComplete((_, _) -> ticket.release());
+                    })
+                    .toList();
+            var _ = sequencer.submissions.addStep().predecessorsDone.thenRun(submission::markDone);
+            return replies;
         }
 
         public CompletableFuture<Boolean> waitForEarlierSubmissions() {

@@ -10,6 +10,8 @@ import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -358,6 +360,84 @@ class CallEffectTest {
 
         assertThat(sendCall("DELETE", "v1/algoOpenOrders", "symbol=M1").getCode())
                 .isEqualTo(ApiException.BAD_TIMESTAMP);
+        assertThat(orders.effects).isEmpty();
+    }
+
+    @Test
+    void reportsWhyNoStopWasCancelled() throws IOException {
+        orders.addOrder(1, "stop", 5, 9);
+        orders.hasTradeScope = false;
+
+        assertThat(sendCall("DELETE", "v1/algoOpenOrders", "symbol=M1").getCode())
+                .isEqualTo(ApiException.BAD_API_KEY);
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeOfACancelOfAllStops() throws IOException {
+        orders.addOrder(1, "stop", 5, 9);
+        fixture.shard.isOutcomeUnknown = true;
+
+        assertThat(sendCall("DELETE", "v1/algoOpenOrders", "symbol=M1").getCode())
+                .isEqualTo(ApiException.OUTCOME_UNKNOWN);
+    }
+
+    /** Under rules version 3 each amend needs a read first. One at a time, these would take 2 s. */
+    @Test
+    void submitsPipelinedBatchAmendsInOrderWithoutWaitingForResults() throws IOException {
+        int batchCount = rulesVersion < 4 ? 2 : 40;
+        orders.addOrder(1, "a", 5, 0);
+        String batch = URLEncoder.encode(
+                "[{\"symbol\":\"M1\",\"side\":\"BUY\",\"quantity\":1,\"price\":6,\"orderId\":1}]",
+                StandardCharsets.UTF_8);
+        fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
+
+        connection.sendRequests(
+                fixture.signRequest("PUT", "v1/batchOrders", "batchOrders=" + batch)
+                        .repeat(batchCount),
+                fixture.signRequest("DELETE", "v1/order", "orderId=1"));
+
+        assertThat(connection.readStatuses(batchCount + 1)).containsOnly(200);
+        assertThat(orders.effects).hasSize(batchCount + 1).endsWith("amend a", "cancel a");
+    }
+
+    @Test
+    void omitsTheTermsThatARetryCannotRead() throws IOException {
+        orders.rulesVersion = 5;
+        fixture.shard.hasReadScope = false;
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().propertyNames())
+                .contains("price", "time");
+
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").body().propertyNames())
+                .contains("isRetry", "orderId", "status")
+                .doesNotContain("price", "time");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE v1/batchOrders symbol=M1&orderIdList=[1]&origClientOrderIdList=[%22b%22]",
+                "DELETE v1/allOpenOrders symbol=M1&side=BUY",
+                "DELETE v1/algoOpenOrders symbol=M1&side=BUY",
+                "POST v1/countdownCancelAll symbol=M1&countdownTime=1000&side=BUY"
+            })
+    void refusesAParameterThatACancelWouldIgnore(String call) throws IOException {
+        orders.addOrder(1, "a", 5, 9);
+        String[] parts = call.split(" ", -1);
+
+        assertThat(sendCall(parts[0], parts[1], parts[2]).getCode()).isEqualTo(ApiException.UNREAD_PARAMETER);
+        assertThat(orders.effects).isEmpty();
+    }
+
+    @Test
+    void refusesAParameterThatDiffersBetweenTheQueryAndTheBody() throws IOException {
+        String query = ORDER + "a&timestamp=" + fixture.nowMs;
+        String body = "quantity=2";
+
+        var response = connection.call("POST /fapi/v1/order?" + query + "&signature=" + WebFixture.sign(query + body)
+                + " HTTP/1.1\r\nX-MBX-APIKEY: " + WebFixture.KEY.computeWebKey() + "\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body);
+
+        assertThat(response.getCode()).isEqualTo(ApiException.BAD_PARAMETER);
         assertThat(orders.effects).isEmpty();
     }
 

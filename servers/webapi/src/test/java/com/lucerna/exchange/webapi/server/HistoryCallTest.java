@@ -3,24 +3,33 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.HistoryRefusalReason;
+import com.lucerna.exchange.protocol.sbe.HistoryRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.LedgerRowEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TradeEventEncoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -194,6 +203,115 @@ class HistoryCallTest {
         assertThat(getBody(connection.call("GET /fapi/v1/aggTrades?symbol=M1&limit=1 HTTP/1.1\r\n\r\n"))
                         .findValuesAsString("a"))
                 .containsExactly("1");
+    }
+
+    /** The gateway may have missed a later order with the same client order id, but a closed order never changes. */
+    @ParameterizedTest
+    @CsvSource({"ARCHIVE_UNAVAILABLE, -1008", "NO_ARCHIVE, -1127"})
+    void findsACachedOrderOnlyByItsOrderId(HistoryRefusalReason reason, int expectedCode) throws Exception {
+        fixture.reads.handlersByTemplateId.put(
+                HistoryQueryDecoder.TEMPLATE_ID,
+                (_, _, writer) -> writer.begin(new HistoryRefusedEncoder()).reason(reason));
+        TestConnection socket = fixture.connect().upgrade("/ws/" + WebFixture.KEY.computeListenKey(0));
+        fixture.runOnShard(
+                () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new OrderEventEncoder())
+                        .sequence(sequence)
+                        .marketId(1)
+                        .orderId(1)
+                        .status(OrderStatus.CANCELLED)
+                        .reason(OrderReason.UNFILLED_REMAINDER)
+                        .quantityLots(1)
+                        .clientOrderId("entry")));
+        socket.readUntil(event -> event.has("o"));
+
+        assertThat(getBody(sendRead("v1/order", "symbol=M1&orderId=1")).findValuesAsString("status"))
+                .containsExactly("EXPIRED");
+        assertThat(sendRead("v1/order", "symbol=M1&origClientOrderId=entry").getCode())
+                .isEqualTo(expectedCode);
+    }
+
+    @Test
+    void reportsAGapForAnOrderThatAReplacedArchiveMayLack() throws IOException {
+        assertThat(readOrderAfterArchiveStart(TimeUnit.MINUTES.toMillis(1))).isEqualTo(ApiException.BAD_PERIOD);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-record-05-filled-order-does-not-exist", message = "code after two days")
+    void reportsAGapForAnOrderThatAnArchiveHasLackedForDays() throws IOException {
+        assertThat(readOrderAfterArchiveStart(TimeUnit.DAYS.toMillis(2)))
+                .as("code after two days")
+                .isEqualTo(ApiException.BAD_PERIOD);
+    }
+
+    /** Returns the error code for an order that an archive without a retention lacks. */
+    private int readOrderAfterArchiveStart(long archiveAgeMs) throws IOException {
+        var gap = new HistoryPage.Gap(0, fixture.nowMs - archiveAgeMs);
+        setArchive(_ -> new Selection(List.of(), List.of(gap), 1), HistoryCallTest::encodeFilledOrder);
+        return sendRead("v1/order", "symbol=M1&origClientOrderId=entry").getCode();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "deposit/hisrec, startTime=1, -1127",
+        "deposit/hisrec, startTime=1&limit=1, 0",
+        "deposit/hisrec, limit=5, 0",
+        "withdraw/history, startTime=1, -1127",
+        "withdraw/history, endTime=12, -1127"
+    })
+    void refusesACapitalHistoryThatAGapCutsShort(String path, String parameters, int expectedCode) throws IOException {
+        setArchive(
+                _ -> new Selection(List.of(10L, 30L), List.of(new HistoryPage.Gap(15, 25)), Integer.MAX_VALUE),
+                (rowId, writer) -> encodeFee(1, rowId, writer));
+
+        String request = fixture.signRequest("GET", "v1/capital/" + path, parameters);
+
+        assertThat(connection.call(request.replace("/fapi/", "/sapi/")).getCode())
+                .isEqualTo(expectedCode);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-user-03-liquidation-missing-from-orders", message = "filled quantities of the orders")
+    void listsALiquidationAmongTheOrders() throws IOException {
+        setArchive(
+                query -> query.kind() == HistoryKind.FILLS ? new Selection(1L) : new Selection(),
+                (rowId, writer) -> writer.begin(new FillEventEncoder())
+                        .sequence(rowId)
+                        .tradeId(rowId)
+                        .marketId(1)
+                        .side(Side.SELL)
+                        .kind(FillKind.LIQUIDATION)
+                        .priceTicks(93)
+                        .lots(10)
+                        .timeMs(100));
+        assertThat(getBody(sendRead("v1/userTrades", "symbol=M1")).findValuesAsString("qty"))
+                .containsExactly("10");
+
+        assertThat(getBody(sendRead("v1/allOrders", "symbol=M1")).findValuesAsString("executedQty"))
+                .as("filled quantities of the orders")
+                .containsExactly("10");
+    }
+
+    /** CCXT's {@code paginate} option continues one millisecond before the oldest row of a page. */
+    @Test
+    @ExpectedFailure(bug = "r6-k26-ccxt-differences", message = "rows of all pages")
+    void losesNoRowOfAMillisecondBetweenTwoPages() throws IOException {
+        // Rows 2 and 3 have the same time.
+        setArchive(
+                query -> new Selection(LongStream.rangeClosed(1, 4)
+                        .filter(rowId -> 100 + rowId / 2 <= query.toTimeMs())
+                        .boxed()
+                        .toArray(Long[]::new)),
+                (rowId, writer) -> encodeFee(rowId, 100 + rowId / 2, writer));
+
+        List<String> rowIds = new ArrayList<>();
+        JsonNode page = getBody(sendRead("v1/income", "limit=2"));
+        while (!page.isEmpty()) {
+            rowIds.addAll(page.findValuesAsString("tranId"));
+            page = getBody(sendRead(
+                    "v1/income", "limit=2&endTime=" + (page.at("/0/time").asLong() - 1)));
+        }
+
+        assertThat(rowIds).as("rows of all pages").containsExactlyInAnyOrder("1", "2", "3", "4");
     }
 
     /** Answers each history query with one page of its selection. The cursor is the id of the next row. */

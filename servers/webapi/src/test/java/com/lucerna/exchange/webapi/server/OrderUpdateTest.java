@@ -2,9 +2,13 @@ package com.lucerna.exchange.webapi.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
+import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -119,6 +123,57 @@ class OrderUpdateTest {
         publishFill(FillKind.TAKER, 2);
 
         assertThat(socket.readMessage().at("/a/P/0/up").asString("")).isEqualTo("4.000000");
+    }
+
+    /** CCXT's {@code watchOrders} merges the updates that have one order id. */
+    @Test
+    @ExpectedFailure(bug = "r6-k26-ccxt-differences", message = "order ids of two liquidations")
+    void givesEachLiquidationItsOwnOrderId() throws IOException {
+        List<Long> orderIds = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            fixture.runOnShard(
+                    () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new FillEventEncoder())
+                            .sequence(sequence)
+                            .tradeId(sequence)
+                            .marketId(1)
+                            .kind(FillKind.LIQUIDATION)
+                            .priceTicks(5)
+                            .lots(1)));
+            orderIds.add(socket.readUntil(event -> event.has("o")).at("/o/i").asLong());
+        }
+
+        assertThat(orderIds).as("order ids of two liquidations").doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-reports-02-isolated-funding-omits-position", message = "isolated wallets after funding")
+    void reportsAnIsolatedPositionThatPaysFunding() throws IOException {
+        fixture.runOnShard(
+                () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new FillEventEncoder())
+                        .sequence(sequence)
+                        .marketId(1)
+                        .orderId(1)
+                        .kind(FillKind.TAKER)
+                        .priceTicks(5)
+                        .lots(1)
+                        .positionLots(1)
+                        .positionCost(5_000_000)
+                        .marginMode(MarginMode.ISOLATED)
+                        .positionCash(3_000_000)
+                        .isolatedCash(3_000_000)));
+        assertThat(socket.readMessage().findValuesAsString("iw")).containsExactly("3.000000");
+
+        fixture.runOnShard(
+                () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new BalanceEventEncoder())
+                        .sequence(sequence)
+                        .marketId(1)
+                        .reason(BalanceReason.FUNDING)
+                        .amount(-1_000_000)
+                        .isolatedCash(2_000_000)));
+
+        assertThat(socket.readMessage().findValuesAsString("iw"))
+                .as("isolated wallets after funding")
+                .containsExactly("2.000000");
     }
 
     private void publishFill(FillKind kind, long lots) {

@@ -15,6 +15,7 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -32,6 +33,8 @@ import org.agrona.DirectBuffer;
 
 /** One account's buy orders of one lot, which never trade. Order ids count from 1. */
 final class ScriptedOrders {
+    static final int CREATED_KEY_ID = Limits.FIRST_ENGINE_ID;
+
     static final class Order {
         long orderId;
         int marketId;
@@ -47,6 +50,7 @@ final class ScriptedOrders {
     final List<String> effects = new CopyOnWriteArrayList<>();
 
     volatile int rulesVersion = 4;
+    volatile boolean hasTradeScope = true;
     volatile Runnable queryListener = () -> {};
 
     private final List<Order> orders = new CopyOnWriteArrayList<>();
@@ -72,6 +76,10 @@ final class ScriptedOrders {
                 .filledLots(0)
                 .value(0)
                 .timeMs(1);
+        if (!hasTradeScope) {
+            result.code(ResultCode.NOT_PERMITTED);
+            return;
+        }
         switch (Messages.getTemplateId(frame, offset)) {
             case UpdateListenKeyDecoder.TEMPLATE_ID -> {
                 effects.add(
@@ -114,6 +122,7 @@ final class ScriptedOrders {
                     changeOrder(amend.orderId(), clientOrderId, "amend", OrderStatus.OPEN, result);
                 }
             }
+            case OwnerRequestDecoder.TEMPLATE_ID -> result.value(CREATED_KEY_ID);
             default -> effects.add("cancel all");
         }
     }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CandleRowEncoder;
@@ -186,6 +187,19 @@ class TickerTest {
         startBackfill(List.of(archiveGap));
 
         assertThat(waitForVolume(13).get("volume").asInt()).isEqualTo(113);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k23-ticker-covers-less", message = "volume once the archive is complete")
+    void coversTheWholeDayOnceTheArchiveHasFilledItsGap() throws Exception {
+        startBackfill(List.of(archiveGap));
+        waitForVolume(10);
+
+        startBackfill(List.of());
+
+        assertThat(waitForVolume(10).get("volume").asInt())
+                .as("volume once the archive is complete")
+                .isEqualTo(110);
     }
 
     private void publishFill(long tradeId, long timeMs, long lots) {
