@@ -331,3 +331,12 @@ model-labelled. The repairs are its own, and nobody else has checked them.
 It also recorded the clients of 7bdb6b6f for 360 s of overlapping faults, with five operators. Of 100 kinds of check, one failed: five firings of a
 dead-man switch of 2,000 ms came 1,999 ms of log time after its renewal. Timers now run on steady time, and separate rounding of the two clocks explains that
 difference. The check was not changed.
+
+## Registry reads and archive holes
+
+A model reviewer found two changes weaker. Nobody but their author has checked the repairs.
+
+| Change | Repair |
+| --- | --- |
+| `ReplicaCluster`'s client accepted unconfirmed reads | It reads by default again, while three simulated operators renew receipts over HTTP. A minority must refuse both kinds of read |
+| `ArchiveHoleTest` removed an archive from the manifest to let the operators prune | It fills a log of 8 MiB until they prune |

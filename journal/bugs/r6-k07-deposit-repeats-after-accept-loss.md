@@ -1,6 +1,6 @@
 # A deposit executed twice after `registry --accept-loss`
 
-State: fixed.
+State: open, for a deposit that no log has.
 
 **Found by** an earlier model review, and shown on real processes by a model tester.
 
@@ -14,4 +14,4 @@ A restored funding refuses its repetition. The command refuses while a receipt c
 
 **Cost.** One small message in the log for each wallet deposit. A deposit that was logged under earlier rules, or that no log has, still has no request id.
 
-**Test.** `DepositRecoveryTest.repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt`, and `WithdrawalTest` on real processes.
+**Test.** `DepositRecoveryTest.repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt`, and `WithdrawalTest` on real processes. `AcceptedLossTest.repeatsNoDepositThatNoLogHas` is an expected failure for the rest.

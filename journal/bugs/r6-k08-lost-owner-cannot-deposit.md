@@ -1,6 +1,6 @@
 # An owner whose first funding was lost could never deposit again
 
-State: fixed.
+State: open, for an owner that no log has.
 
 **Found by** an earlier model review, and shown on real processes by a model tester.
 
@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** Owners whose deposits no log has still rely on the estimate.
 
-**Test.** `OwnerWalletTest.anOwnerThatTheLogRestoresDepositsToItsAccountAgain`, `anAcceptedLossReusesNoAccountId` and `skippedIdsDoNotCloseTheFaucet`.
+**Test.** `OwnerWalletTest.anOwnerThatTheLogRestoresDepositsToItsAccountAgain`, `anAcceptedLossReusesNoAccountId` and `skippedIdsDoNotCloseTheFaucet`. `anOwnerThatNoLogHasKeepsItsAccount` and `aNewOwnerGetsNoAccountOfManyThatNoLogHas` are expected failures for the rest.

@@ -1,6 +1,6 @@
 # One unsigned funding took a faucet exchange's whole supply
 
-State: fixed.
+State: open, for 32 requests.
 
 **Found by** a model tester, on real processes.
 
@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** `POST fundings` funds whole test populations, so its limit is far above `maxFaucetAmount`. 32 such requests still close the faucet, after which only the administrator can fund.
 
-**Test.** `OwnerWalletTest.faucetLimitsEachRequestAndLeavesHalfOfTheSupplyToTheAdministrator`.
+**Test.** `OwnerWalletTest.faucetLimitsEachRequestAndLeavesHalfOfTheSupplyToTheAdministrator`. `oneCallerCannotCloseTheFaucet` is an expected failure for the rest.

@@ -2,6 +2,7 @@ package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -26,7 +27,8 @@ public final class DeploymentClients {
         return ApiKey.derive(
                 SecretFingerprints.forApiSecrets(deployment)
                         .readSecret(deployment.getMasterSecretFile(Deployment.ADMINISTRATOR_NAME)),
-                keyId);
+                keyId,
+                ExchangeHistory.loadHistory(deployment).getKeyHistoryId(keyId));
     }
 
     public static AdminSigner createAdminSigner(Deployment deployment) {

@@ -20,6 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  *     the restored state may not. The file has this key only if there are any, so that an earlier release can read it otherwise.
  * @param firstEngineAccountId the lowest id for a sub-account, or 0 if no lost history had rules version 6. The file omits a 0.
  * @param firstEngineKeyId the same for the keys that owners create
+ * @param keyRanges the key ids whose secrets depend on a history id. A later range overrides an earlier one. The file omits an empty list.
  */
 public record ExchangeHistory(
         int formatVersion,
@@ -29,11 +30,16 @@ public record ExchangeHistory(
         int firstKeyId,
         String revokedKeyIds,
         int firstEngineAccountId,
-        int firstEngineKeyId) {
+        int firstEngineKeyId,
+        List<KeyRange> keyRanges) {
+    /** The key ids that were unused in the source of the restore that started {@code historyId}. Both ends are included. */
+    public record KeyRange(long historyId, int firstKeyId, int lastKeyId) {}
+
     public static final ExchangeHistory ORIGINAL = new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0, 0, 0);
     public static final String FILE_NAME = "history.toml";
 
     private static final String REVOKED_KEY_IDS = "revoked_key_ids";
+    private static final String KEY_RANGES = "key_ranges";
     private static final List<String> OPTIONAL_ID_KEYS = List.of("first_engine_account_id", "first_engine_key_id");
     private static final long MAX_TIME_MS = 1L << 48;
 
@@ -42,10 +48,20 @@ public record ExchangeHistory(
         ConfigChecks.checkRange("history_id", historyId, 0, MAX_TIME_MS);
         ConfigChecks.checkRange("restored_at_ms", restoredAtMs, 0, MAX_TIME_MS);
         var _ = parseKeyIds(revokedKeyIds);
+        keyRanges = List.copyOf(keyRanges);
     }
 
     public ExchangeHistory(int formatVersion, long historyId, long restoredAtMs, int firstAccountId, int firstKeyId) {
-        this(formatVersion, historyId, restoredAtMs, firstAccountId, firstKeyId, "", 0, 0);
+        this(formatVersion, historyId, restoredAtMs, firstAccountId, firstKeyId, "", 0, 0, List.of());
+    }
+
+    /** Returns the history id from which the secret of {@code keyId} derives, so that no secret of a lost history fits it. */
+    public long getKeyHistoryId(int keyId) {
+        return keyRanges.reversed().stream()
+                .filter(range -> keyId >= range.firstKeyId() && keyId <= range.lastKeyId())
+                .mapToLong(KeyRange::historyId)
+                .findFirst()
+                .orElse(0);
     }
 
     public Set<Integer> parseRevokedKeyIds() {
@@ -66,7 +82,8 @@ public record ExchangeHistory(
                 firstKeyId,
                 text,
                 firstEngineAccountId,
-                firstEngineKeyId);
+                firstEngineKeyId,
+                keyRanges);
     }
 
     private static Set<Integer> parseKeyIds(String text) {
@@ -87,6 +104,7 @@ public record ExchangeHistory(
         }
         ObjectNode tree = TomlFiles.readTree(file);
         tree.putIfAbsent(REVOKED_KEY_IDS, tree.stringNode(""));
+        tree.putIfAbsent(KEY_RANGES, tree.arrayNode());
         OPTIONAL_ID_KEYS.forEach(key -> tree.putIfAbsent(key, tree.numberNode(0)));
         return TomlFiles.convertTree(tree, ExchangeHistory.class, file.toString());
     }
@@ -95,6 +113,9 @@ public record ExchangeHistory(
         ObjectNode tree = TomlFiles.toTree(this);
         if (revokedKeyIds.isEmpty()) {
             tree.remove(REVOKED_KEY_IDS);
+        }
+        if (keyRanges.isEmpty()) {
+            tree.remove(KEY_RANGES);
         }
         OPTIONAL_ID_KEYS.stream().filter(key -> tree.get(key).asInt() == 0).forEach(tree::remove);
         TomlFiles.write(deployment.directory().resolve(FILE_NAME), tree);

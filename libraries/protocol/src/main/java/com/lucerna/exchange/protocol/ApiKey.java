@@ -19,7 +19,13 @@ public record ApiKey(int keyId, String secret) {
     private static final Pattern WEB_KEY_PREFIX = Pattern.compile("([0-9]{1,9})-");
 
     public static ApiKey derive(byte[] masterSecret, int keyId) {
-        byte[] input = ("lucerna-api-key-v1:" + keyId).getBytes(StandardCharsets.US_ASCII);
+        return derive(masterSecret, keyId, 0);
+    }
+
+    /** Derives the secret that {@code keyId} has if the history {@code historyId} has assigned that id. */
+    public static ApiKey derive(byte[] masterSecret, int keyId, long historyId) {
+        byte[] input = ("lucerna-api-key-v1:" + keyId + (historyId == 0 ? "" : ":" + historyId))
+                .getBytes(StandardCharsets.US_ASCII);
         return new ApiKey(keyId, HexFormat.of().formatHex(new Hmac(masterSecret).computeTag(input)));
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.gateway.feed.EventBlock;
 import com.lucerna.exchange.gateway.feed.FeedSink;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.AbsenceDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
@@ -14,7 +15,7 @@ import com.lucerna.exchange.protocol.sbe.SelectSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -78,9 +79,9 @@ final class ClientConnection implements FeedSink {
     /** Of a {@code RequestSecret}, after which the connection takes no frame. */
     byte @Nullable [] secretSignature;
 
-    /** The master secret that the login proved. */
+    /** Derives the key of an id from the master secret that the login proved. */
     @Nullable
-    Supplier<byte[]> masterSecret;
+    IntFunction<ApiKey> keyDeriver;
 
     int keyId;
     /** The account whose budget the connection uses: its own, or the owner of a sub-account. */

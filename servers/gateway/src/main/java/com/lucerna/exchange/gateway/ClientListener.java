@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.gateway.feed.FeedRelay;
 import com.lucerna.exchange.gateway.feed.RelayNetwork;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.MessageValidator;
@@ -28,7 +29,7 @@ import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class ClientListener implements LinkListener {
             BooleanSupplier isSecretRetired,
             int absenceMs,
             int subAccountId,
-            @Nullable Supplier<byte[]> masterSecret) {}
+            @Nullable IntFunction<ApiKey> keyDeriver) {}
 
     private final int shardIndex;
     private final ShardRoles roles;
@@ -82,7 +83,7 @@ final class ClientListener implements LinkListener {
             client.isSecretRetired = login.isSecretRetired();
             client.absenceMs = login.absenceMs();
             client.subAccountId = login.subAccountId();
-            client.masterSecret = login.masterSecret();
+            client.keyDeriver = login.keyDeriver();
             services.sessions().startSession(client, wrapDecoder(loginDecoder, login.frame(), 0));
         } else {
             services.sessions().sendHello(client);
@@ -108,7 +109,7 @@ final class ClientListener implements LinkListener {
                     client.isSecretRetired,
                     client.absenceMs,
                     client.subAccountId,
-                    client.masterSecret));
+                    client.keyDeriver));
             if (client.link.transferTo(target.network(), target.listener())) {
                 detachClient(client);
                 return;

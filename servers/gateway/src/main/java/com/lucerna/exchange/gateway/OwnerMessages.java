@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.ExchangeHistory;
-import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -151,8 +150,7 @@ final class OwnerMessages {
 
     private static byte[] deriveSecret(ClientConnection client, int keyId) {
         return HexFormat.of()
-                .parseHex(ApiKey.derive(requireNonNull(client.masterSecret).get(), keyId)
-                        .secret());
+                .parseHex(requireNonNull(client.keyDeriver).apply(keyId).secret());
     }
 
     /** Returns whether the command is an {@code OwnerRequest} that revokes a key. */

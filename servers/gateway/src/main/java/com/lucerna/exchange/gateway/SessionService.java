@@ -33,6 +33,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -127,7 +128,7 @@ final class SessionService {
         byte[] secret = gateway.getMasterSecrets().getSecrets().stream()
                 .findFirst()
                 .orElseThrow(() -> new ProtocolException("this gateway has no valid master secret"));
-        client.masterSecret = () -> secret;
+        client.keyDeriver = createKeyDeriver(secret);
         client.budget = Gateway.createObserverBudget(/* slot= */ 0, parts.getTimeNs());
     }
 
@@ -205,6 +206,10 @@ final class SessionService {
         }
     }
 
+    private IntFunction<ApiKey> createKeyDeriver(byte[] masterSecret) {
+        return keyId -> ApiKey.derive(masterSecret, keyId, gateway.getHistory().getKeyHistoryId(keyId));
+    }
+
     private boolean isProofValid(ClientConnection client, LoginDecoder login) {
         byte[] proof = new byte[LoginDecoder.proofLength()];
         login.getProof(proof, 0, proof.length);
@@ -214,11 +219,12 @@ final class SessionService {
         // An extension checks its callers' keys itself, and its own sessions must outlast a rotation.
         boolean isExtension = client.link.isInProcess();
         for (byte[] secret : isExtension ? secrets.getSecretsSinceStart() : secrets.getSecrets()) {
-            byte[] expected =
-                    ApiKey.derive(secret, login.keyId()).computeLoginProof(challenge, login.buffer(), messageOffset);
+            byte[] expected = createKeyDeriver(secret)
+                    .apply(login.keyId())
+                    .computeLoginProof(challenge, login.buffer(), messageOffset);
             if (MessageDigest.isEqual(proof, expected)) {
                 client.isSecretRetired = () -> !isExtension && !secrets.isAccepted(secret);
-                client.masterSecret = () -> secret;
+                client.keyDeriver = createKeyDeriver(secret);
                 return true;
             }
         }

@@ -4,8 +4,10 @@ import static com.lucerna.exchange.registry.RegistryFixture.ACCOUNT_ID;
 import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
 import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -116,6 +118,23 @@ class AcceptedLossTest {
             assertThat(restored.getStatus()).isEqualTo(expectedStatus);
             assertThat(restored.getDeposits(0, 10_000)).isEqualTo(original.getDeposits(0, 10_000));
             assertThat(restored.getWallet(ACCOUNT_ID).balance()).isEqualTo(40);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k07-deposit-repeats-after-accept-loss", message = "the total after the repetition")
+    void repeatsNoDepositThatNoLogHas() {
+        try (SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS)) {
+            registry.fundAccounts(createWalletFunding(1));
+            // The engine has credited this request as deposit 1.
+            var request = GENESIS.deriveWalletKey(ACCOUNT_ID).createDepositRequest(1, 60);
+            registry.acceptLoss(new CreditedDeposits(1, 60));
+
+            var _ = catchThrowable(() -> registry.depositFunds(request));
+
+            assertThat(registry.getStatus().depositedTotal())
+                    .as("the total after the repetition")
+                    .isEqualTo(60);
         }
     }
 

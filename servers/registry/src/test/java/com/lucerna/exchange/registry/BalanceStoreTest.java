@@ -176,9 +176,12 @@ class BalanceStoreTest {
                     .findBalanceProof(createRequest(accountCount - 2, 0))
                     .orElseThrow();
             assertThat(proof.equity()).isEqualTo(accountCount / 256 - 1);
-            assertThat(proof.verifyAgainst(
-                            cluster.client.findCheckpoint(1).orElseThrow().checkpoint()))
-                    .isTrue();
+            try (var operators = cluster.startOperators()) {
+                operators.waitForConfirmation();
+                assertThat(proof.verifyAgainst(
+                                cluster.client.findCheckpoint(1).orElseThrow().checkpoint()))
+                        .isTrue();
+            }
         }
     }
 

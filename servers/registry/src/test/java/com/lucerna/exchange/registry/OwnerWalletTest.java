@@ -6,9 +6,11 @@ import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
 import static com.lucerna.exchange.settlement.OwnerDepositRequest.MIN_AMOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
@@ -183,6 +185,45 @@ class OwnerWalletTest {
                     () -> faucet.fundAccounts(FundingRequest.createFaucetRequest(0, List.of(new Grant(8, 1, 0)))));
             assertThat(faucet.fundOwner(createFunding(0, OWNER)).balance()).isEqualTo(3 * MIN_AMOUNT);
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ledger-03-faucet-request-exhausts-supply", message = "the next trader's funding")
+    void oneCallerCannotCloseTheFaucet() {
+        try (SqliteRegistry faucet = SqliteRegistry.createInMemory(RegistryFixture.GENESIS)) {
+            for (int requestId = 1; requestId <= 32; requestId++) {
+                var request = FundingRequest.createFaucetRequest(requestId, List.of(new Grant(7, 1L << 53, 0)));
+                var _ = catchThrowable(() -> faucet.fundAccounts(request));
+            }
+
+            assertThat(catchThrowable(() ->
+                            faucet.fundOwner(new OwnerFundingRequest(0, OWNER.getVerifyingKey(), MIN_AMOUNT, null))))
+                    .as("the next trader's funding")
+                    .isNull();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k08-lost-owner-cannot-deposit", message = "the account of the lost owner")
+    void anOwnerThatNoLogHasKeepsItsAccount() {
+        // The engine has opened ACCOUNT_ID for OWNER.
+        registry.acceptLoss(new CreditedDeposits(1, MIN_AMOUNT));
+
+        assertThat(fundOwner(2, OWNER).accountId())
+                .as("the account of the lost owner")
+                .isEqualTo(ACCOUNT_ID);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k08-lost-owner-cannot-deposit", message = "the account of a new owner")
+    void aNewOwnerGetsNoAccountOfManyThatNoLogHas() {
+        // Each of these deposits has opened the account of another owner.
+        int lostCount = 50_001;
+        registry.acceptLoss(new CreditedDeposits(lostCount, lostCount * MIN_AMOUNT));
+
+        assertThat(fundOwner(2, STRANGER).accountId())
+                .as("the account of a new owner")
+                .isGreaterThanOrEqualTo(ACCOUNT_ID + lostCount);
     }
 
     private Wallet fundOwner(long requestId, SigningKey key) {

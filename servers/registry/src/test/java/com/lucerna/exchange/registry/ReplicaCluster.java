@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.Deployment;
@@ -7,6 +8,7 @@ import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
@@ -15,13 +17,16 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -75,13 +80,62 @@ final class ReplicaCluster implements AutoCloseable {
                     new PeerIdentity(PeerIdentity.Role.REGISTRY, 0, id),
                     List.of(configs.get(id).host()));
         }
-        client = HttpRegistry.createClient(deployment, Deployment.REGISTRY_NAME).acceptUnconfirmedReads();
+        client = HttpRegistry.createClient(deployment, Deployment.REGISTRY_NAME);
     }
 
     void issueCertificate(String nodeName, PeerIdentity identity, List<String> hosts) {
         authority
                 .issueCertificate(identity, hosts)
                 .save(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName));
+    }
+
+    /** Starts three operators without receipts, which confirm the journal to whichever replica leads, as a default read requires. */
+    Operators startOperators() {
+        return new Operators();
+    }
+
+    final class Operators implements AutoCloseable {
+        private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
+        private final List<HttpRegistry> clients = new ArrayList<>();
+        private final Set<Integer> confirmingIds = ConcurrentHashMap.newKeySet();
+
+        private Operators() {
+            IntStream.range(0, 3).forEach(this::startOperator);
+        }
+
+        private void startOperator(int id) {
+            String name = Deployment.getOperatorName(1, id);
+            if (!Files.exists(deployment.getCertificateFile(name))) {
+                issueCertificate(name, new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, id), List.of());
+            }
+            HttpRegistry operator = HttpRegistry.createClient(deployment, name);
+            clients.add(operator);
+            var receipt = new AtomicReference<>(JournalReceipt.NONE);
+            var _ = timer.scheduleWithFixedDelay(
+                    () -> {
+                        try {
+                            receipt.set(operator.renewReceipt(requireNonNull(receipt.get())));
+                            var _ = operator.getDeposits(0, 1);
+                            confirmingIds.add(id);
+                        } catch (RegistryUnavailableException _) {
+                            // The next call tries again.
+                        }
+                    },
+                    0,
+                    50,
+                    TimeUnit.MILLISECONDS);
+        }
+
+        void waitForConfirmation() {
+            waitUntil("every operator has a receipt", () -> confirmingIds.size() == clients.size());
+        }
+
+        @Override
+        public void close() {
+            timer.shutdownNow();
+            timer.close();
+            clients.forEach(HttpRegistry::close);
+        }
     }
 
     /** Starts the replicas, and waits until they are ready. */

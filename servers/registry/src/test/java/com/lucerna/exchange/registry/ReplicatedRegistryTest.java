@@ -14,6 +14,7 @@ import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.JsonHttpClient;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
@@ -104,16 +105,28 @@ class ReplicatedRegistryTest {
     void clientFindsTheNextLeaderAndAMinorityAnswersNothing() {
         startAndFundVault();
         checkTransfers();
-        RegistryStatus expected = cluster.client.getStatus();
+        try (var operators = cluster.startOperators()) {
+            operators.waitForConfirmation();
+            RegistryStatus expected = cluster.client.getStatus();
 
-        cluster.stopReplicas(0);
-        cluster.waitUntil(
-                "a survivor leads",
-                () -> cluster.getStored(1).isLeader() || cluster.getStored(2).isLeader());
-        assertThat(cluster.client.getStatus()).isEqualTo(expected);
+            cluster.stopReplicas(0);
+            cluster.waitUntil(
+                    "a survivor leads",
+                    () -> cluster.getStored(1).isLeader()
+                            || cluster.getStored(2).isLeader());
+            assertThat(cluster.client.getStatus()).isEqualTo(expected);
 
-        cluster.stopReplicas(cluster.getStored(1).isLeader() ? 2 : 1);
+            cluster.stopReplicas(cluster.getStored(1).isLeader() ? 2 : 1);
+            assertNoReadIsAnswered();
+        }
+    }
+
+    /** Missing receipts alone refuse a default read, so only the unconfirmed one shows that the replicas refuse it. */
+    private void assertNoReadIsAnswered() {
         assertThatThrownBy(cluster.client::getStatus).isInstanceOf(RegistryUnavailableException.class);
+        try (HttpRegistry client = HttpRegistry.createClient(cluster.deployment).acceptUnconfirmedReads()) {
+            assertThatThrownBy(client::getStatus).isInstanceOf(RegistryUnavailableException.class);
+        }
     }
 
     /** Its manifest may lack the move of another replica, whose old host would give it a second majority. */
@@ -228,7 +241,9 @@ class ReplicatedRegistryTest {
 
         cluster.launchReplica(0);
         cluster.launchReplica(1);
-        assertThatThrownBy(cluster.client::getStatus).isInstanceOf(RegistryUnavailableException.class);
+        try (var _ = cluster.startOperators()) {
+            assertNoReadIsAnswered();
+        }
 
         cluster.startReplicas(2);
         checkTransfers();

@@ -119,8 +119,7 @@ public final class WebApiExtension implements GatewayExtension {
                 connectionLoops,
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
-                settings.createPolicy(
-                        masterSecrets, ExchangeHistory.loadHistory(deployment).historyId(), clock),
+                settings.createPolicy(masterSecrets, ExchangeHistory.loadHistory(deployment), clock),
                 new WebApi(
                         publicData,
                         accounts,

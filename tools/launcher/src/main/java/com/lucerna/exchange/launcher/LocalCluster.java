@@ -247,11 +247,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGKILL, and waits for the process to end. */
     public void killNode(Node node) {
-        findProcess(node).ifPresent(ProcessHandle::destroyForcibly);
+        killProcess(node.getName());
+    }
+
+    private void killProcess(String nodeName) {
+        processes.findProcess(nodeName).ifPresent(ProcessHandle::destroyForcibly);
         Waits.waitUntil(
-                node.getName() + " has exited",
+                nodeName + " has exited",
                 START_TIMEOUT,
-                () -> findProcess(node).isEmpty());
+                () -> processes.findProcess(nodeName).isEmpty());
     }
 
     /** Sends SIGTERM, on which a gateway drains, and SIGKILL to those that have not ended in time. */
@@ -264,7 +268,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Optional<ProcessHandle> findProcess(Node node) {
-        return processes.findProcess(node);
+        return processes.findProcess(node.getName());
     }
 
     public Optional<Node> findLeader() {
@@ -325,5 +329,7 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(node -> findProcess(node).ifPresent(ProcessHandle::destroyForcibly));
         nodes.forEach(this::killNode);
         killRetiredOperators();
+        // Release b9a7f895 starts this server, which outlasts an upgrade.
+        killProcess("registry-mirror");
     }
 }

@@ -26,9 +26,9 @@ final class ProcessTable {
 
     void recordProcess(Node node, ProcessHandle process) {
         try {
-            Files.createDirectories(getPidFile(node).getParent());
+            Files.createDirectories(getPidFile(node.getName()).getParent());
             Files.writeString(
-                    getPidFile(node),
+                    getPidFile(node.getName()),
                     process.pid() + " " + readStartTicks(process.pid()).orElse("") + "\n");
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -36,9 +36,9 @@ final class ProcessTable {
     }
 
     /** The start time tells the recorded process from a later one with the same id. */
-    Optional<ProcessHandle> findProcess(Node node) {
+    Optional<ProcessHandle> findProcess(String nodeName) {
         try {
-            String[] fields = Files.readString(getPidFile(node)).strip().split(" ", -1);
+            String[] fields = Files.readString(getPidFile(nodeName)).strip().split(" ", -1);
             if (fields.length != 2) {
                 return Optional.empty();
             }
@@ -56,7 +56,7 @@ final class ProcessTable {
 
     /** Returns whether {@code file} was written after the last recorded start of {@code node}; false if either is missing. */
     boolean isModifiedSinceStart(Node node, Path file) {
-        long startTimeMs = getPidFile(node).toFile().lastModified();
+        long startTimeMs = getPidFile(node.getName()).toFile().lastModified();
         return startTimeMs != 0 && file.toFile().lastModified() > startTimeMs;
     }
 
@@ -107,7 +107,7 @@ final class ProcessTable {
         }
     }
 
-    private Path getPidFile(Node node) {
-        return deployment.directory().resolve("run").resolve(node.getName() + ".pid");
+    private Path getPidFile(String nodeName) {
+        return deployment.directory().resolve("run").resolve(nodeName + ".pid");
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.sun.net.httpserver.HttpServer;
@@ -143,6 +144,46 @@ class LocalClusterTest {
                     .containsOnlyKeys(operators.get(1));
         } finally {
             servers.forEach(server -> server.stop(0));
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ops-06-no-restart-after-going-back", message = "the build after going back")
+    void laterCommandStartsAnOperatorFromTheReleaseThatItWentBackTo(@TempDir Path directory) {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        DeploymentBuilder.addGeneration(
+                deployment,
+                Collections.nCopies(3, DeploymentPlan.LOOPBACK),
+                1,
+                RulesVersion.V4,
+                Provisioner.createProvisioner(null));
+        JavaLauncher distribution =
+                JavaLauncher.forClassPath(directory.resolve("earlier.jar").toString());
+        try (var upgrading = new LocalCluster(deployment, /* isDetached= */ false)) {
+            upgrading.startGeneration(2, distribution);
+            upgrading.retireGeneration(1);
+        }
+
+        assertThat(new LocalCluster(deployment, /* isDetached= */ false).selectLauncher(Node.ofOperator(2, 0)))
+                .as("the build after going back")
+                .isEqualTo(distribution);
+    }
+
+    @Test
+    void stopsTheMirrorThatAnEarlierReleaseStarted(@TempDir Path directory) throws IOException {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        Process mirror = new ProcessBuilder("sleep", "600").start();
+        try {
+            new ProcessTable(deployment).recordProcess(Node.REGISTRY, mirror.toHandle());
+            Files.move(directory.resolve("run/registry.pid"), directory.resolve("run/registry-mirror.pid"));
+
+            new LocalCluster(deployment, /* isDetached= */ false).close();
+
+            assertThat(mirror.onExit()).succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            mirror.destroyForcibly();
         }
     }
 

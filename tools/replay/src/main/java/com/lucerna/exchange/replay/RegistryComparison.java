@@ -61,9 +61,9 @@ final class RegistryComparison {
     }
 
     /**
-     * Throws if the source may be of a history that the last restore abandoned, unless {@code requestedId} chooses it. The present
-     * id repeats that restore. A later id starts another history, which needs the checkpoint of {@code latestEpoch}: the source
-     * could otherwise hold balances that the vault has paid against it.
+     * Throws if the source may be of a history that the last restore abandoned, unless {@code requestedId} chooses it. Such a
+     * source must be that of the last restore, or reproduce the checkpoint of {@code latestEpoch}: it could otherwise hold balances
+     * that the vault has paid against it. No id is used twice, because no host can show that nothing was acknowledged under it.
      */
     static void checkLineage(
             DataLocation location,
@@ -71,25 +71,28 @@ final class RegistryComparison {
             long latestEpoch,
             ExchangeHistory current,
             @Nullable Long requestedId) {
-        if (requestedId != null && requestedId < current.historyId()) {
+        if (requestedId != null && requestedId <= current.historyId()) {
             throw new UserInputException(
-                    "--history-id " + requestedId + " is below the present history_id=" + current.historyId());
+                    "--history-id " + requestedId + " must be above the present history_id=" + current.historyId()
+                            + ", so that clients learn of the loss; pass the same higher id on every host");
         }
         boolean isOfCurrentHistory = location.findHistoryId()
                 .map(id -> id >= current.historyId())
                 .orElse(source.state().getTimeMs() >= current.restoredAtMs());
-        boolean hasCheckpoint = source.verifiedEpoch() >= latestEpoch;
-        if (isOfCurrentHistory || (requestedId != null && (hasCheckpoint || requestedId == current.historyId()))) {
+        // A derived history id is the time at which the source of its restore ends.
+        boolean hasCheckpoint =
+                source.verifiedEpoch() >= latestEpoch || source.state().getTimeMs() == current.historyId();
+        if (isOfCurrentHistory || (requestedId != null && hasCheckpoint)) {
             return;
         }
-        throw new UserInputException(location.name() + " is from before the last restore"
-                + (hasCheckpoint
-                        ? ", so it lacks all that was acknowledged since, and may hold orders that the restore abandoned."
-                                + " Use a later source; only if there is none, pass --history-id "
-                                + (current.historyId() + 1)
-                        : ", and starts after the registered checkpoint of epoch=" + latestEpoch
-                                + ", so it may not contain the withdrawals that were paid against it; use a later source")
-                + ". To repeat that restore with its own source, pass --history-id " + current.historyId());
+        throw new UserInputException(
+                location.name() + " is from before the last restore"
+                        + (hasCheckpoint
+                                ? ", so it lacks all that was acknowledged since, and may hold orders that the restore abandoned."
+                                        + " Use a later source; only if there is none, pass --history-id "
+                                        + (current.historyId() + 1)
+                                : ", and starts after the registered checkpoint of epoch=" + latestEpoch
+                                        + ", so it may not contain the withdrawals that were paid against it; use a later source"));
     }
 
     /** Throws if the registry would refuse every checkpoint of the cluster that is active in {@code lastState}. */

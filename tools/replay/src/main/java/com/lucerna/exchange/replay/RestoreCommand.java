@@ -4,6 +4,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.ExchangeHistory.KeyRange;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.PortProbe;
 import com.lucerna.exchange.config.UserInputException;
@@ -67,7 +68,7 @@ public final class RestoreCommand extends OfflineCommand {
             names = "--history-id",
             paramLabel = "ID",
             description =
-                    "The id of the new history, to repeat a completed restore on one host, or to choose a SOURCE from before the last restore. Default: derived from SOURCE.")
+                    "The id of the new history, above the present one. It chooses a SOURCE from before the last restore. Default: derived from SOURCE.")
     private @Nullable Long historyId;
 
     /** For the state at the end of the last verified history. */
@@ -172,12 +173,13 @@ public final class RestoreCommand extends OfflineCommand {
         }
         KeyChanges keys = new LostKeyChanges(registeredKeys, state.getPosition(), out)
                 .collectChanges(deployment, cluster.generation(), recordedKeyIds);
+        long newId = Objects.requireNonNullElse(historyId, derivedId);
         // Before rules version 6, one sequence of ids runs through the engine's range.
         boolean hasEngineRange = new Rules(state.getRulesVersion()).separatesIdRanges();
         int maxLostKeyId = Math.max(keys.maxIssuedKeyId(), hasEngineRange ? 0 : keys.maxEngineKeyId());
         var history = new ExchangeHistory(
                         Deployment.FORMAT_VERSION,
-                        Objects.requireNonNullElse(historyId, derivedId),
+                        newId,
                         Instant.now().toEpochMilli(),
                         Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
                         Math.max(previous.firstKeyId(), Math.max(report.maxKeyId(), maxLostKeyId) + 1)
@@ -193,7 +195,13 @@ public final class RestoreCommand extends OfflineCommand {
                                 previous.firstEngineKeyId(),
                                 report.maxEngineKeyId(),
                                 keys.maxEngineKeyId(),
-                                report.maxKeyId()))
+                                report.maxKeyId()),
+                        listKeyRanges(
+                                previous,
+                                location.findHistoryId().orElse(previous.historyId()),
+                                newId,
+                                hasEngineRange,
+                                report.maxEngineKeyId()))
                 .addRevokedKeyIds(keys.revokedKeyIds());
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
@@ -202,7 +210,26 @@ public final class RestoreCommand extends OfflineCommand {
         }
     }
 
-    /** Returns the first id of the engine's range that no lost history has used, or 0 if none can have used that range. */
+    /**
+     * Returns the key ranges of the source's history, and one for the engine's ids above {@code maxEngineKeyId}. Owners can have
+     * taken any number of those without a surviving record. The result depends on no host's logs.
+     */
+    static List<KeyRange> listKeyRanges(
+            ExchangeHistory previous,
+            long sourceHistoryId,
+            long newHistoryId,
+            boolean hasEngineRange,
+            int maxEngineKeyId) {
+        List<KeyRange> ranges = new ArrayList<>(previous.keyRanges());
+        ranges.removeIf(range -> range.historyId() > sourceHistoryId);
+        if (hasEngineRange) {
+            ranges.add(new KeyRange(
+                    newHistoryId, Math.max(maxEngineKeyId + 1, Limits.FIRST_ENGINE_ID), Limits.LAST_ENGINE_ID));
+        }
+        return ranges;
+    }
+
+    /** Returns the first id of the engine's range that no lost history is known to have used, or 0 if none can have used that range. */
     static int skipEngineIds(boolean hasEngineRange, int... usedIds) {
         int maxId = IntStream.of(usedIds)
                 .filter(Limits::isEngineId)

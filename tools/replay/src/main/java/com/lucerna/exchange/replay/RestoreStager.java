@@ -109,7 +109,7 @@ final class RestoreStager {
         }
     }
 
-    /** A directory of the new history, as {@code --history-id} can meet one, may hold what happened since the restore. */
+    /** A directory of the new history, which another host may have written, may hold what happened since the restore. */
     private static boolean hasOwner(Path directory, DirectoryOwner owner) {
         return DirectoryOwner.findOwner(directory).filter(owner::equals).isPresent();
     }

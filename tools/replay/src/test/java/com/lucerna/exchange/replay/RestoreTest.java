@@ -16,6 +16,7 @@ import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.handoff.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
@@ -37,6 +38,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +117,39 @@ class RestoreTest {
         assertThat(deployment.listGenerations())
                 .filteredOn(generation -> Files.exists(deployment.getRetiredMarker(generation)))
                 .containsExactly(1);
+    }
+
+    @Test
+    void derivesNewSecretsForEveryEngineKeyIdAboveTheSource() {
+        int firstId = Limits.FIRST_ENGINE_ID;
+        int[] keyIds = {
+            firstId - 1, firstId + 4, firstId + 5, firstId + 20_001, Limits.LAST_ENGINE_ID, Limits.LAST_ENGINE_ID + 1
+        };
+        ExchangeHistory first = saveKeyRanges(ExchangeHistory.ORIGINAL, 0, 7, firstId + 4);
+        ExchangeHistory second = saveKeyRanges(first, 7, 8, firstId + 20_000);
+        ExchangeHistory ofAbandonedSource = saveKeyRanges(second, 0, 9, firstId + 5);
+
+        assertThat(IntStream.of(keyIds).mapToLong(first::getKeyHistoryId)).containsExactly(0L, 0L, 7L, 7L, 7L, 0L);
+        assertThat(IntStream.of(keyIds).mapToLong(second::getKeyHistoryId)).containsExactly(0L, 0L, 7L, 8L, 8L, 0L);
+        assertThat(IntStream.of(keyIds).mapToLong(ofAbandonedSource::getKeyHistoryId))
+                .containsExactly(0L, 0L, 0L, 9L, 9L, 0L);
+    }
+
+    private ExchangeHistory saveKeyRanges(
+            ExchangeHistory previous, long sourceHistoryId, long historyId, int maxEngineKeyId) {
+        new ExchangeHistory(
+                        1,
+                        historyId,
+                        0,
+                        0,
+                        0,
+                        "",
+                        0,
+                        0,
+                        RestoreCommand.listKeyRanges(
+                                previous, sourceHistoryId, historyId, /* hasEngineRange= */ true, maxEngineKeyId))
+                .saveHistory(exchange.deployment);
+        return ExchangeHistory.loadHistory(exchange.deployment);
     }
 
     @Test
@@ -218,7 +253,11 @@ class RestoreTest {
         "-1, 7, 6000, , true",
         "2, 7, 4000, , true",
         "2, 0, 6000, , false",
-        "2, 7, 6000, 7, false",
+        "2, 7, 6000, 7, true",
+        "3, 7, 6000, 7, true",
+        "2, 5000, 6000, , true",
+        "2, 5000, 6000, 5000, true",
+        "2, 5000, 6000, 5001, false",
         "2, 7, 6000, 8, true",
         "3, 7, 6000, 8, false",
         "3, 7, 6000, 6, true"

@@ -18,6 +18,8 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RegistryException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
@@ -74,9 +76,13 @@ public final class AdminCommand implements Subcommand {
         }
 
         final String addKey(ExchangeStatistics statistics, int accountId, AdminCommands commands) {
+            ExchangeHistory history = loadHistory();
             int keyId = new Rules(statistics.rulesVersion())
-                    .skipReservedIds(
-                            Math.max(statistics.maxKeyId() + 1, loadHistory().firstKeyId()));
+                    .skipReservedIds(Math.max(statistics.maxKeyId() + 1, history.firstKeyId()));
+            // After a return to rules version 5, the administrator's ids can be in the engine's range.
+            if (Limits.isEngineId(keyId)) {
+                keyId = Math.max(keyId, history.firstEngineKeyId());
+            }
             commands.issueKey(
                     keyId, accountId, scopes.isEmpty() ? Set.of(Scope.READ, Scope.TRADE) : Set.copyOf(scopes));
             ApiKey key = DeploymentClients.deriveApiKey(deploymentOption.loadDeployment(), keyId);
@@ -106,7 +112,9 @@ public final class AdminCommand implements Subcommand {
         }
     }
 
-    @Command(name = "create-account", description = "Create the next account with one API key, and print both.")
+    @Command(
+            name = "create-account",
+            description = "Create the next account whose wallet is not funded, with one API key, and print both.")
     static final class CreateAccount extends KeyIssuingCommand {
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
@@ -117,6 +125,19 @@ public final class AdminCommand implements Subcommand {
                     firstAccountId > statistics.maxAccountId() && firstAccountId <= EngineLimits.MAX_ID
                             ? new Rules(statistics.rulesVersion()).skipReservedIds(firstAccountId)
                             : 0);
+            try (HttpRegistry registry = HttpRegistry.createClient(deploymentOption.loadDeployment())) {
+                accountId = AccountIds.skipFundedIds(
+                        registry,
+                        statistics.depositCursor(),
+                        accountId,
+                        statistics.maxAccountId(),
+                        new Rules(statistics.rulesVersion()));
+            } catch (RegistryException e) {
+                throw new UserInputException(
+                        "no account was created, because the registry must show that its id has no funded wallet: "
+                                + e.getMessage(),
+                        e);
+            }
             return addKey(statistics, accountId, commands.setAccount(accountId, 0, 0));
         }
     }

@@ -16,6 +16,7 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,14 +48,14 @@ public final class WalletCommand extends AccountCommand {
             if (Limits.isOwnerKeyId(getAccountId(registry))) {
                 throw new UserInputException("--export-key does not apply to the wallet of an owner key");
             }
-            if (Files.exists(keyFile)) {
-                throw new UserInputException("--export-key=" + keyFile + " already exists");
+            byte[] secret = DeploymentIdentities.loadWalletKey(loadDeployment(), getAccountId(registry))
+                    .getSecret()
+                    .toBytes();
+            if (!Files.exists(keyFile)) {
+                SecretFiles.writeSecret(keyFile, secret);
+            } else if (!Arrays.equals(SecretFiles.readSecret(keyFile), secret)) {
+                throw new UserInputException("--export-key=" + keyFile + " already exists, and holds another key");
             }
-            SecretFiles.writeSecret(
-                    keyFile,
-                    DeploymentIdentities.loadWalletKey(loadDeployment(), getAccountId(registry))
-                            .getSecret()
-                            .toBytes());
         }
         if (fundingAmount != null) {
             long amount = Decimals.toCashUnits(fundingAmount);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
@@ -16,6 +19,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -50,6 +54,38 @@ class ExitCodeTest {
                 .isEqualTo(5);
         assertThat(runCommand(new WalletCommand(), "getWallet", noReply, arguments))
                 .isZero();
+    }
+
+    @Test
+    void fundingWithAnUnknownOutcomeCanBeRepeatedWithItsExportedKey(@TempDir Path directory) {
+        var deployment = new Deployment(
+                directory,
+                new ExchangeConfig(
+                        1,
+                        "test",
+                        Digest.ZERO.toString(),
+                        1000,
+                        new ExchangeConfig.RegistryConfig("127.0.0.1", 4, 5, true),
+                        List.of(new ExchangeConfig.GatewayConfig("127.0.0.1", 1, 2, 3, 1))));
+        deployment.saveExchange();
+        SecretFiles.writeSecret(
+                DeploymentIdentities.getWalletSecretFile(deployment, Deployment.ADMINISTRATOR_NAME),
+                Digest.ZERO.toBytes());
+        String[] arguments = {
+            "--account=7",
+            "--fund=1",
+            "--request-id=42",
+            "--dir=" + directory,
+            "--export-key=" + directory.resolve("wallet.key")
+        };
+
+        assertThat(runCommand(new WalletCommand(), "fundAccounts", noReply, arguments))
+                .isEqualTo(5);
+        assertThat(runCommand(new WalletCommand(), "getWallet", noReply, arguments))
+                .isZero();
+        arguments[0] = "--account=8";
+        assertThatThrownBy(() -> runCommand(new WalletCommand(), "getWallet", noReply, arguments))
+                .hasMessageContaining("holds another key");
     }
 
     private int runCommand(

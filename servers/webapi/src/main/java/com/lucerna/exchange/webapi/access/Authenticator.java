@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.access;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.config.AcceptedSecrets;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Hmac;
 import com.lucerna.exchange.protocol.Limits;
@@ -26,6 +27,7 @@ final class Authenticator {
     private static final Pattern PUBLIC_KEY_SUFFIX = Pattern.compile("-([0-9a-f]{64})$");
 
     private final AcceptedSecrets masterSecrets;
+    private final ExchangeHistory history;
     private final IntPredicate signatureChecks;
     private final EpochClock clock;
     private @Nullable Credentials lastCredentials;
@@ -35,9 +37,11 @@ final class Authenticator {
             String webKey, ApiKey key, BiPredicate<byte[], byte[]> verifier, List<byte[]> checkedSecrets) {}
 
     /** @param signatureChecks takes a key id, and returns whether an Ed25519 signature of that key may be checked now */
-    Authenticator(AcceptedSecrets masterSecrets, IntPredicate signatureChecks, EpochClock clock) {
+    Authenticator(
+            AcceptedSecrets masterSecrets, ExchangeHistory history, IntPredicate signatureChecks, EpochClock clock) {
         this.signatureChecks = signatureChecks;
         this.masterSecrets = masterSecrets;
+        this.history = history;
         this.clock = clock;
     }
 
@@ -88,7 +92,7 @@ final class Authenticator {
         byte[] secret = masterSecrets.getSecrets().stream()
                 .findFirst()
                 .orElseThrow(() -> new ApiException(ApiException.REFUSED, "This gateway has no valid master secret."));
-        return ApiKey.derive(secret, key.keyId()).computeWebKey(key.publicKey().toBytes());
+        return deriveKey(secret, key.keyId()).computeWebKey(key.publicKey().toBytes());
     }
 
     /** Listen keys derive from the API key, so they work at every gateway and outlast a restart, but not a restore. */
@@ -103,9 +107,13 @@ final class Authenticator {
         int keyId = ApiKey.parseKeyId(token);
         return masterSecrets.getSecrets().stream()
                 .filter(_ -> keyId != Limits.OBSERVER_KEY_ID)
-                .map(secret -> ApiKey.derive(secret, keyId))
+                .map(secret -> deriveKey(secret, keyId))
                 .filter(key -> isEqual(tokenFunction.apply(key), token))
                 .findFirst();
+    }
+
+    private ApiKey deriveKey(byte[] masterSecret, int keyId) {
+        return ApiKey.derive(masterSecret, keyId, history.getKeyHistoryId(keyId));
     }
 
     private void checkSignature(ApiCall call, BiPredicate<byte[], byte[]> verifier) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.access;
 
 import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.config.AcceptedSecrets;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
@@ -48,7 +49,7 @@ public final class Caller {
     /** What all connections of a gateway share. */
     public record Policy(
             AcceptedSecrets masterSecrets,
-            long historyId,
+            ExchangeHistory history,
             EpochClock clock,
             SourceQuota<Channel> connections,
             AnonymousCallLimiter anonymousCalls,
@@ -59,7 +60,8 @@ public final class Caller {
     public Caller(Policy policy, Channel channel, Object source) {
         this.policy = policy;
         this.channel = channel;
-        authenticator = new Authenticator(policy.masterSecrets(), this::tryChargeSignatureCheck, policy.clock());
+        authenticator = new Authenticator(
+                policy.masterSecrets(), policy.history(), this::tryChargeSignatureCheck, policy.clock());
         input = new InputGate(channel);
         this.source = source;
         limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);
@@ -78,7 +80,7 @@ public final class Caller {
     }
 
     public long getHistoryId() {
-        return policy.historyId();
+        return policy.history().historyId();
     }
 
     public Object getSource() {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.server;
 
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.ConfigChecks;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.access.AnonymousCallLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
@@ -45,10 +46,10 @@ public record WebSettings(
         ConfigChecks.checkRange("anonymous_calls_per_second", anonymousCallsPerSecond, 100, 1 << 20);
     }
 
-    public Caller.Policy createPolicy(AcceptedSecrets masterSecrets, long historyId, EpochClock clock) {
+    public Caller.Policy createPolicy(AcceptedSecrets masterSecrets, ExchangeHistory history, EpochClock clock) {
         return new Caller.Policy(
                 masterSecrets,
-                historyId,
+                history,
                 clock,
                 new SourceQuota<>(maxConnections),
                 new AnonymousCallLimiter(anonymousCallsPerSecond, clock),

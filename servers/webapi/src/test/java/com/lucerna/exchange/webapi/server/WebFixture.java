@@ -8,6 +8,7 @@ import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.Registry;
@@ -129,7 +130,7 @@ final class WebFixture implements AutoCloseable {
                                     new ByteArrayInputStream(
                                             identity.privateKey().getBytes(US_ASCII)))
                             .build(),
-                    settings.createPolicy(new AcceptedSecrets(List.of(MASTER_SECRET)), /* historyId= */ 0, clock),
+                    settings.createPolicy(new AcceptedSecrets(List.of(MASTER_SECRET)), ExchangeHistory.ORIGINAL, clock),
                     new WebApi(
                             publicData,
                             accounts,

@@ -4,12 +4,14 @@ import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.client.history.HistoryClient;
 import com.lucerna.exchange.client.history.HistoryQuery;
-import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +43,7 @@ final class ArchiveHoleTest extends RunbookFixture {
         DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
         Files.writeString(
                 exchange.getDeployment().getSettingsFile(),
-                "\n[archive]\nhole_timeout_ms = 2000\n",
+                "\n[archive]\nhole_timeout_ms = 2000\n[log]\nsegment_bytes = 131072\nmax_payload_bytes = 65536\nmax_bytes = 8388608\n",
                 StandardOpenOption.CREATE,
                 StandardOpenOption.APPEND);
         exchange.start();
@@ -50,18 +53,15 @@ final class ArchiveHoleTest extends RunbookFixture {
                 status -> status.path("indexedPosition").asLong() > 0
                         && status.path("archivedPosition").asLong() > 0);
         cluster.killNode(RETURNING_ARCHIVE);
-        // The operators then prune without it, as they do when their log is short of space.
-        DeploymentManifest.Archive returning =
-                exchange.getDeployment().loadManifest().archives().getLast();
-        exchange.getDeployment().updateManifest(draft -> draft.archives.remove(returning));
         int accountId;
         try (ExchangeClient trader = exchange.connectNewTrader()) {
             trader.placeOrder(createOrder(Side.BUY).setClientOrderId("in-hole"));
             accountId = trader.getAccount().accountId();
         }
         JsonNode stopStatus = waitForStatus(cluster.waitForLeader(), _ -> true);
-        long stopEpoch = stopStatus.path("epoch").asLong();
-        waitForCheckpoint(stopEpoch + 4);
+        fillLogUntilPruned(stopStatus.at("/log/lastIndex").asLong());
+        waitForCheckpoint(
+                waitForStatus(cluster.waitForLeader(), _ -> true).path("epoch").asLong() + 4);
         Node survivor = cluster.waitForLeader();
         waitForStatus(
                 survivor,
@@ -80,7 +80,6 @@ final class ArchiveHoleTest extends RunbookFixture {
         Checkpoint previous = registry.getCheckpoints(0, 1000).reversed().get(1).checkpoint();
 
         cluster.killNode(COMPLETE_ARCHIVE);
-        exchange.getDeployment().updateManifest(draft -> draft.archives.add(returning));
         cluster.startNode(RETURNING_ARCHIVE);
 
         JsonNode archiveStatus = waitForStatus(
@@ -149,6 +148,26 @@ final class ArchiveHoleTest extends RunbookFixture {
                 RETURNING_ARCHIVE, status -> status.at("/snapshotEpochs/0").equals(expected.at("/snapshotEpochs/0")));
         cluster.killNode(COMPLETE_ARCHIVE);
         assertHistoryIsComplete(RETURNING_ARCHIVE, accountId);
+    }
+
+    /** The operators keep what only one archive has until their log is short of space. The commands change no state. */
+    private void fillLogUntilPruned(long index) {
+        var commands = new Commands();
+        IntStream.range(0, 200).forEach(_ -> commands.cancelOrder(0, "unknown"));
+        int accountId = 100;
+        exchange.administer(new AdminCommands()
+                .setAccount(accountId, 0, /* requestsPerSecond= */ 1_000_000)
+                .issueKey(accountId, accountId, Set.of(Scope.TRADE)));
+        try (ExchangeClient trader = exchange.connectClient(accountId).enableResubmission()) {
+            Waits.waitUntil("every operator has pruned index=" + index, TIMEOUT, () -> {
+                IntStream.range(0, 10).forEach(_ -> trader.executeBatch(commands));
+                return cluster.listOperators().stream()
+                        .allMatch(node -> waitForStatus(node, _ -> true)
+                                        .at("/log/baseIndex")
+                                        .asLong()
+                                > index);
+            });
+        }
     }
 
     private void waitUntilLogIsPruned() {

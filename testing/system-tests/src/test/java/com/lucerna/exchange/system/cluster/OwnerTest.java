@@ -19,6 +19,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -44,7 +45,18 @@ final class OwnerTest {
         try (var exchange = new TestExchange(directory, 2_000)) {
             Deployment deployment = exchange.getDeployment();
             DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK);
-            new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0, 700, 900, "", FIRST_ACCOUNT_ID, FIRST_KEY_ID)
+            ApiKey lostKey = DeploymentClients.deriveApiKey(deployment, FIRST_KEY_ID);
+            var keyRange = new ExchangeHistory.KeyRange(7, Limits.FIRST_ENGINE_ID, Limits.LAST_ENGINE_ID);
+            new ExchangeHistory(
+                            Deployment.FORMAT_VERSION,
+                            0,
+                            0,
+                            700,
+                            900,
+                            "",
+                            FIRST_ACCOUNT_ID,
+                            FIRST_KEY_ID,
+                            List.of(keyRange))
                     .saveHistory(deployment);
             try (ExchangeClient owner = exchange.start().connectNewTrader();
                     ExchangeClient stranger = exchange.connectNewTrader()) {
@@ -57,6 +69,9 @@ final class OwnerTest {
                                 "key=" + FIRST_KEY_ID,
                                 DeploymentClients.deriveApiKey(deployment, FIRST_KEY_ID)
                                         .secret());
+                assertThat(exchange.acceptsLogin(
+                                DeploymentClients.listGateways(deployment, 0).getFirst(), lostKey))
+                        .isFalse();
                 assertThatThrownBy(() -> owner.getCreatedKey(FIRST_KEY_ID)).hasMessageContaining("NOT_PERMITTED");
                 assertThatThrownBy(() -> stranger.getCreatedKey(FIRST_KEY_ID)).hasMessageContaining("UNKNOWN_KEY");
                 assertThatThrownBy(() -> owner.getCreatedKey(MANAGER_KEY_ID)).hasMessageContaining("UNKNOWN_KEY");

@@ -3,16 +3,20 @@ package com.lucerna.exchange.launcher.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.doctor.DoctorCommand;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.Provisioner;
+import com.lucerna.exchange.launcher.provision.ServerChanges;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -20,10 +24,14 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +49,7 @@ class LayoutCheckTest {
 
     private final List<HttpServer> servers = new ArrayList<>();
     private final Set<String> unreadyNames = ConcurrentHashMap.newKeySet();
-    private volatile String metrics = DeploymentManifest.VERSION_GAUGE + " 1000\n";
+    private volatile String metrics = DeploymentManifest.VERSION_GAUGE + " 1e18\n";
 
     @AfterEach
     void stopServers() {
@@ -121,6 +129,45 @@ class LayoutCheckTest {
 
         assertThat(List.of("registry-1", "gateway-0")).noneMatch(this::isRestartAllowed);
         assertThat(List.of("registry-2", "gateway-1", "gateway-2")).allMatch(this::isRestartAllowed);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-operations-03-repeated-add-gateway-adds-two",
+            message = "the gateways after the repetition")
+    void repetitionOfAnInterruptedAdditionAddsOneGateway() throws IOException {
+        startServers(new LocalCluster(createDeployment(""), true).listNodes());
+        Consumer<ServerChanges> addition =
+                changes -> changes.addGateways(List.of("127.0.0.4"), 1, Provisioner.createProvisioner(null));
+        assertThat(runUntilFirstStart(addition)).isInstanceOf(CancellationException.class);
+        startServers(List.of(Node.ofGateway(3)));
+
+        assertThat(runUntilFirstStart(addition)).isInstanceOf(CancellationException.class);
+
+        assertThat(Node.listGateways(Deployment.load(directory)))
+                .as("the gateways after the repetition")
+                .hasSize(4);
+    }
+
+    /** The status servers of this test hold no key of the deployment. */
+    @Test
+    @ExpectedFailure(bug = "r6-k53-unauthenticated-confirmations", message = "the outcome of the move")
+    void moveNeedsAuthenticatedConfirmations() throws IOException {
+        startServers(new LocalCluster(createDeployment(""), true).listNodes());
+
+        assertThat(runUntilFirstStart(changes -> changes.moveNodes(
+                        Map.of(Node.ofOperator(1, 2), "127.0.0.4"), Provisioner.createProvisioner(null))))
+                .as("the outcome of the move")
+                .isInstanceOf(UserInputException.class);
+    }
+
+    /** Returns the failure of {@code change}, which is a {@link CancellationException} if it was about to start a server. */
+    private Throwable runUntilFirstStart(Consumer<ServerChanges> change) {
+        LocalCluster cluster = new LocalCluster(Deployment.load(directory), true).addJvmOptions(_ -> {
+            throw new CancellationException();
+        });
+        return catchThrowable(
+                () -> change.accept(new ServerChanges(cluster, _ -> {}, Duration.ofSeconds(30), _ -> {})));
     }
 
     private boolean isRestartAllowed(String name) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lucerna.exchange.config.ClusterConfig;
@@ -17,10 +18,12 @@ import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.command.ClusterCommand;
+import com.lucerna.exchange.transport.PemCertificate;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -271,10 +274,10 @@ class BundleTest {
 
     @Test
     void bundleOfTheSameHistoryRemovesNoRevokedKeyId() {
-        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5", 0, 0).saveHistory(administrator);
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5", 0, 0, List.of()).saveHistory(administrator);
         assertOutdatedBundleIsRefused(
                 "revoked_key_ids=[7]",
-                () -> new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5,7", 0, 0)
+                () -> new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0, "5,7", 0, 0, List.of())
                         .saveHistory(administrator));
     }
 
@@ -531,6 +534,50 @@ class BundleTest {
         Bundle bundle = Bundle.readBundle(Bundle.getDirectory(administrator).resolve("gateway-0.bundle"));
         new BundleInstaller(directory.resolve("gateway-0"), bundle).installServer(null);
         assertThat(loadHost("gateway-0").listArchiveIds()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-operations-06-outdated-bundle-reverts-settings", message = "the host's settings")
+    void outdatedBundleUndoesNoChangeOfTheSettings() throws IOException {
+        Files.writeString(administrator.getSettingsFile(), "[log]\npreallocated_bytes = 0\nmax_bytes = 1073741824\n");
+        Bundle outdated = readBundle("gateway-0");
+        String expected = "[log]\npreallocated_bytes = 0\nmax_bytes = 17179869184\n";
+        Files.writeString(administrator.getSettingsFile(), expected);
+        installBundle("gateway-0");
+        Path file = loadHost("gateway-0").getSettingsFile();
+        assertThat(file).hasContent(expected);
+
+        var _ = catchThrowable(() -> new BundleInstaller(directory.resolve("gateway-0"), outdated).installServer(null));
+
+        assertThat(file).as("the host's settings").hasContent(expected);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ops-07-rebuilt-administrator-loses-move", message = "the refusal at the moved host")
+    void rebuiltAdministratorDirectoryKeepsTheEndOfAMove() {
+        administrator.updateManifest(draft -> draft.suspendedNodes.add("operator-1-2"));
+        installBundle("gateway-0");
+        // The last bundle of a move goes only to the moved server's host.
+        administrator.updateManifest(draft -> draft.suspendedNodes.remove("operator-1-2"));
+        installBundle("operator-1-2");
+
+        PublicFiles.writeFiles(administrator.directory(), PublicFiles.readFiles(directory.resolve("gateway-0")));
+
+        assertThat(catchThrowable(() -> installBundle("operator-1-2")))
+                .as("the refusal at the moved host")
+                .isNull();
+    }
+
+    /** A registry of b9a7f895 that trusts such a certificate rejects its mirror. */
+    @Test
+    @ExpectedFailure(bug = "r6-k38-replica-has-subject-of-mirror", message = "the subject of registry-1")
+    void noReplicaHasTheSubjectOfTheEarlierMirror() {
+        var certificate = PemCertificate.parseCertificate(
+                PemCertificate.readText(administrator.getCertificateFile("registry-1")));
+
+        assertThat(certificate.getSubjectX500Principal().getName())
+                .as("the subject of registry-1")
+                .isNotEqualTo("CN=registry-0-1");
     }
 
     private void generateKeys(String hostName, String nodeName) {

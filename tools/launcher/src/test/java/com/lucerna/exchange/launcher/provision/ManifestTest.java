@@ -2,6 +2,7 @@ package com.lucerna.exchange.launcher.provision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.ClusterConfig;
@@ -11,9 +12,11 @@ import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.ManifestReloader;
 import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.transport.PemCertificate;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -151,6 +154,26 @@ class ManifestTest {
                     .isNotEmpty()
                     .allMatch(node -> cluster.findProcess(node).isEmpty());
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-reports-05-edited-shard-count-ignored", message = "the edit is applied or refused")
+    void editedShardCountIsAppliedOrRefused() throws IOException {
+        Path exchangeFile = deployment.directory().resolve("lucerna.toml");
+        String text = Files.readString(exchangeFile);
+        assertThat(text).contains("shard_count = 1");
+        Files.writeString(exchangeFile, text.replace("shard_count = 1", "shard_count = 3"));
+
+        Throwable refusal = catchThrowable(() -> SettingsCheck.checkAllTables(Deployment.load(deployment.directory())));
+
+        assertThat(refusal != null
+                        || Deployment.load(deployment.directory())
+                                        .exchange()
+                                        .getGateway(0)
+                                        .shardCount()
+                                == 3)
+                .as("the edit is applied or refused")
+                .isTrue();
     }
 
     private void moveOperator(String host) {
