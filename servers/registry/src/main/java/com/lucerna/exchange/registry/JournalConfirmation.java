@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the journal that a leader started with is known to be complete. Every replica may be old, so only the
- * operators' evidence ends that check. The clock only limits waits and delays the alarm. Thread-safe.
+ * operators' evidence ends that check. The clock only limits waits, and delays the alarm and a restore's waiver. Thread-safe.
  */
 final class JournalConfirmation {
     private static final Logger LOGGER = LoggerFactory.getLogger(JournalConfirmation.class);
@@ -52,6 +52,9 @@ final class JournalConfirmation {
     private final Set<PeerIdentity> witnesses = new HashSet<>();
 
     private final Set<PeerIdentity> operatorsWithoutReceipt = new HashSet<>();
+
+    /** The time at which each restored operator first presented {@link JournalReceipt#WAIVED}. */
+    private final Map<PeerIdentity, Long> waiverTimesNs = new HashMap<>();
 
     /** The operators whose last request for the clusters was followed by none for a receipt. */
     private final Set<PeerIdentity> clusterPollers = new HashSet<>();
@@ -89,6 +92,9 @@ final class JournalConfirmation {
     synchronized void addReceipt(PeerIdentity operator, JournalReceipt receipt) {
         if (stage != Stage.COMPLETE) {
             (isMigrated || receipt.verifyTag(secret) ? witnesses : operatorsWithoutReceipt).add(operator);
+            if (receipt.equals(JournalReceipt.WAIVED)) {
+                waiverTimesNs.putIfAbsent(operator, clock.nanoTime());
+            }
         }
     }
 
@@ -184,9 +190,18 @@ final class JournalConfirmation {
     /** Once every member has answered, no further receipt exists, as after a restore of all operators. */
     private boolean hasEnoughWitnesses(ClusterDescription cluster) {
         List<PeerIdentity> members = listMembers(cluster);
-        return members.stream().filter(witnesses::contains).count() >= cluster.getMajorityCount()
+        return members.stream()
+                                .filter(member -> witnesses.contains(member) || hasDueWaiver(member))
+                                .count()
+                        >= cluster.getMajorityCount()
                 || members.stream()
                         .allMatch(member -> witnesses.contains(member) || operatorsWithoutReceipt.contains(member));
+    }
+
+    /** A waiver counts only after the time in which an operator that starts with it can present a later receipt. */
+    private boolean hasDueWaiver(PeerIdentity operator) {
+        Long timeNs = waiverTimesNs.get(operator);
+        return timeNs != null && clock.nanoTime() - timeNs >= START_TIMEOUT_NS;
     }
 
     static List<PeerIdentity> listMembers(ClusterDescription cluster) {

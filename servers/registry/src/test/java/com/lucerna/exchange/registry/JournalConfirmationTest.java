@@ -110,6 +110,30 @@ class JournalConfirmationTest {
     }
 
     @Test
+    void restoredMajorityConfirmsTheJournalWithoutTheLostOperator() {
+        presentReceipt(1, 0, JournalReceipt.WAIVED);
+        presentReceipt(1, 1, JournalReceipt.NONE);
+        pollDeposits(1, 1);
+        assertClaimRefused("not confirmed");
+
+        assertThat(presentReceipt(1, 1, JournalReceipt.WAIVED)).isEqualTo(receipt);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    @Test
+    void waiversLeaveTimeForAnOperatorWithAReceipt() {
+        var waiting = new JournalConfirmation(registry, GENESIS.walletMasterSecret(), () -> nowNs);
+        for (int id = 0; id < 2; id++) {
+            waiting.addReceipt(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, id), JournalReceipt.WAIVED);
+        }
+
+        nowNs += TimeUnit.SECONDS.toNanos(14);
+        assertThat(waiting.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)).isFalse();
+        nowNs += TimeUnit.SECONDS.toNanos(1);
+        assertThat(waiting.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)).isTrue();
+    }
+
+    @Test
     void countsNeitherAnEmptyDiskNorAnotherPartyTowardsTheMajority() {
         presentReceipt(1, 0, receipt);
         presentReceipt(1, 0, receipt);

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Replaces the files of several directories and {@code history.toml}, all or none. The new files are staged beside the old
@@ -78,6 +79,11 @@ final class RestoreTransaction implements AutoCloseable {
                 .toList();
         directories.forEach(this::lockDirectory);
         directories.forEach(directory -> installFiles(directory, pending.archiveName()));
+        // The registry would otherwise wait for every operator, of which one may be lost for good.
+        deployment.listGenerations().stream()
+                .flatMap(this::listDataDirectories)
+                .filter(directories::contains)
+                .forEach(ReceiptFile::waiveMissingReceipt);
         pending.history().saveHistory(deployment);
         retireEarlierClusters(directories);
         DurableFiles.deleteFile(PendingRestore.getFile(deployment));
@@ -87,14 +93,15 @@ final class RestoreTransaction implements AutoCloseable {
     private void retireEarlierClusters(List<Path> restoredDirectories) {
         List<Integer> generations = deployment.listGenerations();
         generations.stream()
-                .filter(generation -> IntStream.range(
-                                0,
-                                deployment.loadCluster(generation).operators().size())
-                        .mapToObj(id -> deployment.getDataDirectory(Deployment.getOperatorName(generation, id)))
-                        .anyMatch(restoredDirectories::contains))
+                .filter(generation -> listDataDirectories(generation).anyMatch(restoredDirectories::contains))
                 .findFirst()
                 .ifPresent(restored ->
                         generations.subList(0, generations.indexOf(restored)).forEach(deployment::markRetired));
+    }
+
+    private Stream<Path> listDataDirectories(int generation) {
+        return IntStream.range(0, deployment.loadCluster(generation).operators().size())
+                .mapToObj(id -> deployment.getDataDirectory(Deployment.getOperatorName(generation, id)));
     }
 
     private void lockDirectory(Path directory) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
@@ -28,6 +29,8 @@ import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.storage.LogSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -150,6 +153,24 @@ class RestoreTest {
                                 previous, sourceHistoryId, historyId, /* hasEngineRange= */ true, maxEngineKeyId))
                 .saveHistory(exchange.deployment);
         return ExchangeHistory.loadHistory(exchange.deployment);
+    }
+
+    @Test
+    void waivesOnlyTheMissingReceiptsOfTheRestoredOperators() throws IOException {
+        var kept = new JournalReceipt(0, 5, 1, 0, 0, Digest.ZERO);
+        Files.writeString(
+                source.logDirectory().resolve("registry-receipt.json"), RegistryJson.MAPPER.writeValueAsString(kept));
+
+        try (var transaction = new RestoreTransaction(exchange.deployment)) {
+            new RestoreStager(exchange.deployment, transaction, HISTORY.historyId())
+                    .stageServers(source, List.of(0, 1), 3, null, null);
+            transaction.finishRestore(transaction.commitRestore("operator-1-0", "", HISTORY));
+        }
+
+        assertThat(Stream.of("operator-1-0", "operator-1-1", "operator-1-2", "gateway-0")
+                        .map(name -> JournalReceipt.readFile(
+                                exchange.deployment.getDataDirectory(name).resolve("registry-receipt.json"))))
+                .containsExactly(kept, JournalReceipt.WAIVED, JournalReceipt.NONE, JournalReceipt.NONE);
     }
 
     @Test

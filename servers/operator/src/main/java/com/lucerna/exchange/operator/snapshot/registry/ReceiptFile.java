@@ -23,6 +23,8 @@ public final class ReceiptFile {
     /** The names of an operator's receipt files start with this. They describe the registry, so a restore keeps them. */
     public static final String NAME_PREFIX = "registry-";
 
+    private static final String FILE_NAME = NAME_PREFIX + "receipt.json";
+
     /** A registry that has lost entries gets them again after this many renewals, because its disks may have changed. */
     private static final int FAILURES_PER_UPLOAD = 25;
 
@@ -44,7 +46,7 @@ public final class ReceiptFile {
     public ReceiptFile(Registry registry, Path dataDirectory, Runnable lossListener) {
         this.lossListener = lossListener;
         this.registry = registry;
-        file = dataDirectory.resolve(NAME_PREFIX + "receipt.json");
+        file = dataDirectory.resolve(FILE_NAME);
         journal = new JournalCopy(registry, dataDirectory.resolve(NAME_PREFIX + "journal"));
     }
 
@@ -78,6 +80,18 @@ public final class ReceiptFile {
     /** Presents the stored receipt and changes no file. If the registry has lost entries, it returns those that it has, and throws. */
     public void presentReceipt() {
         var _ = exchangeReceipt(JournalReceipt.readFile(file));
+    }
+
+    /** Stores {@link JournalReceipt#WAIVED} unless {@code dataDirectory} has a receipt. The next receipt replaces it. */
+    public static void waiveMissingReceipt(Path dataDirectory) {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        if (JournalReceipt.readFile(file).equals(JournalReceipt.NONE)) {
+            DurableFiles.replaceFile(file, formatReceipt(JournalReceipt.WAIVED), DurableFiles.Access.PUBLIC);
+        }
+    }
+
+    private static String formatReceipt(JournalReceipt receipt) {
+        return "%-512s".formatted(RegistryJson.MAPPER.writeValueAsString(receipt));
     }
 
     /** Returns whether {@code receipt} may be presented. */
@@ -128,7 +142,7 @@ public final class ReceiptFile {
 
     /** Overwrites one sector in place, because a rename or a truncation would delay the syncs of the log on this disk. */
     private void saveReceipt(JournalReceipt current) throws IOException {
-        String text = "%-512s".formatted(RegistryJson.MAPPER.writeValueAsString(current));
+        String text = formatReceipt(current);
         if (Files.exists(file)) {
             Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
         } else {
