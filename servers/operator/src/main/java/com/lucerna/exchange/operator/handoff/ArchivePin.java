@@ -162,6 +162,13 @@ public final class ArchivePin {
         return isUnarchived(snapshot.getPosition());
     }
 
+    /** Returns whether checkpoints have waited for an archive for as long as its alarm takes. */
+    boolean isRegistrationOverdue(long nowNs) {
+        return samples.findOverdueSample(watermark, nowNs)
+                .filter(sample -> sample.position() > getRegistrablePosition())
+                .isPresent();
+    }
+
     /** Returns the highest log index that may be pruned. */
     public long getPrunableIndex() {
         return isEnabled() ? samples.getReleasedIndex() : Long.MAX_VALUE;

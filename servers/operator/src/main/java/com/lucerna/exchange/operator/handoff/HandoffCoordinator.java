@@ -118,6 +118,10 @@ public final class HandoffCoordinator implements EpochEnder {
             return appendAbort("the markets, accounts, keys, sessions or orders exceed the limits of rulesVersion="
                     + state.getPlan().rulesVersion());
         }
+        if (state.getPlan().adoptsState() && standbys.getArchivePin().isRegistrationOverdue(nowNs)) {
+            return appendAbort(
+                    "no archive is current, so the checkpoint that the new cluster adopts cannot be registered");
+        }
         if (state.getPhase() == HandoffPhase.SEALED) {
             return decideOutcome(state, nowNs);
         }

@@ -8,6 +8,7 @@ import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Handoffs that adopt the state, under load and with a fault after SEAL. */
 class AdoptionTest {
@@ -58,6 +59,28 @@ class AdoptionTest {
             }
             assertThat(upgrade.waitForOutcome()).isTrue();
             upgrade.finish(true);
+        });
+    }
+
+    @ParameterizedTest(name = "outageMs={0}")
+    @ValueSource(ints = {0, 16_000})
+    void blueAbortsWhileNoArchiveIsCurrent(int outageMs) {
+        assertPasses(3, 2_000, simulation -> {
+            simulation.workload.setTrading(true);
+            var upgrade = new Upgrade(simulation, 3, /* adoptsState= */ true);
+            upgrade.startGreen();
+            upgrade.waitUntilReady();
+            upgrade.blue.getOperators().forEach(OperatorServer::expectArchive);
+            simulation.runForMs(outageMs);
+            upgrade.announce();
+
+            simulation.runForMs(outageMs == 0 ? 17_000 : 1_000);
+
+            assertThat(upgrade.blue.listReports())
+                    .anyMatch(report -> report.handoff().abortReason().contains("no archive is current"));
+            upgrade.blue.getOperators().forEach(OperatorServer::declareArchivesLost);
+            assertThat(upgrade.waitForOutcome()).isFalse();
+            upgrade.finish(false);
         });
     }
 }

@@ -16,10 +16,13 @@ import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
 import com.lucerna.exchange.system.settlement.CommandRun;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code upgrade run} does besides the handoff. */
 final class UpgradeCommandTest {
@@ -68,14 +71,19 @@ final class UpgradeCommandTest {
                 () -> upgrade.getStatus(2).epochRemainingMs() > LONG_EPOCH_LENGTH_MS / 2);
     }
 
-    @Test
-    void restartsTheArchiveOfADeploymentWithOneGateway() {
+    @ParameterizedTest(name = "hasStoppedArchive={0}")
+    @ValueSource(booleans = {false, true})
+    void restartsTheArchiveOfADeploymentWithOneGateway(boolean hasStoppedArchive) {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, EPOCH_LENGTH_MS));
         Node archive = Node.ofArchive(DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK));
+        List<Node> stoppedArchives = hasStoppedArchive
+                ? List.of(Node.ofArchive(DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK)))
+                : List.of();
         try (var cluster = new LocalCluster(deployment, /* isDetached= */ false)) {
             long oldProcessId =
                     cluster.start().findProcess(archive).orElseThrow().pid();
+            stoppedArchives.forEach(cluster::killNode);
 
             CommandRun.runCommand(directory, "upgrade", "run", "--timeout-s", 180)
                     .expectSuccess();

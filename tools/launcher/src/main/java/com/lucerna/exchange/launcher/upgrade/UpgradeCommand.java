@@ -43,15 +43,13 @@ public final class UpgradeCommand implements Subcommand {
             @Option(names = "--timeout-s", paramLabel = "SECONDS", defaultValue = "7200") long timeoutS)
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment).setArchiveStartTimeout(Duration.ofSeconds(timeoutS));
+        boolean isEarlierRelease = build.isEarlierRelease();
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
                 .setAdoptsState(build.adoptsState())
+                .setRestartsArchives(!isEarlierRelease)
                 .upgradeOperators(
                         build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
-        boolean isEarlierRelease = build.isEarlierRelease();
         var upgrade = new Upgrade(cluster);
-        if (!isEarlierRelease) {
-            upgrade.restartNodes(Node.listArchives(cluster.getDeployment()), build.createLauncher());
-        }
         List<Node> gateways = Node.listGateways(cluster.getDeployment());
         if (gateways.size() == 1) {
             System.out.println("The only gateway keeps its release, because restarting it would interrupt clients.");

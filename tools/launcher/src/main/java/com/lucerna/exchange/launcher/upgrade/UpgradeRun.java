@@ -6,6 +6,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ public final class UpgradeRun {
     private final long startNs = System.nanoTime();
     private UpgradeStatus.@Nullable Stage reportedStage;
     private long reportedNs;
+    private boolean restartsArchives;
 
     /** Creates a run that writes lines to {@code progress}, and fails if it takes longer than {@code timeout}. */
     public UpgradeRun(LocalCluster cluster, Duration timeout, Consumer<String> progress) {
@@ -39,6 +41,12 @@ public final class UpgradeRun {
     /** See {@link Upgrade#setAdoptsState}. */
     public UpgradeRun setAdoptsState(boolean adoptsState) {
         upgrade.setAdoptsState(adoptsState);
+        return this;
+    }
+
+    /** Sets whether the archives get the new build after the handoff. The retirement needs them, and may have to wait. */
+    UpgradeRun setRestartsArchives(boolean isRestarting) {
+        restartsArchives = isRestarting;
         return this;
     }
 
@@ -55,6 +63,20 @@ public final class UpgradeRun {
         }
         int oldGeneration = waitForStatus(generation, status -> status.stage() == UpgradeStatus.Stage.COMPLETE)
                 .oldGeneration();
+        if (restartsArchives) {
+            // An archive of the earlier release cannot index the new rules, so it must not wait for one that fails to
+            // start.
+            List<Node> archives = Node.listArchives(cluster.getDeployment());
+            List<Node> runningArchives = archives.stream()
+                    .filter(node -> cluster.findProcess(node).isPresent())
+                    .toList();
+            upgrade.restartNodes(runningArchives, launcher);
+            upgrade.restartNodes(
+                    archives.stream()
+                            .filter(node -> !runningArchives.contains(node))
+                            .toList(),
+                    launcher);
+        }
         upgrade.retire(oldGeneration);
         progress.accept("Retired generation " + oldGeneration + ".");
         return generation;
