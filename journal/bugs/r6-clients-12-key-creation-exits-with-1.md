@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `StatementSecretBackupTest.keyCreationExitsWith7IfItCannotReadTheSecret`. It was written after the fix.

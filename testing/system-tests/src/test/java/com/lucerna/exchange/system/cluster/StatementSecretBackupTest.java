@@ -3,9 +3,11 @@ package com.lucerna.exchange.system.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Node;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,6 +110,19 @@ final class StatementSecretBackupTest {
         exchange.getCluster().killNode(Node.ofArchive(0));
         Files.writeString(exchange.getDeployment().getSettingsFile(), settings);
         exchange.getCluster().startNode(Node.ofArchive(0));
+    }
+
+    /** Exit code 1 would mean that nothing was sent. */
+    @Test
+    @Order(1)
+    void keyCreationExitsWith7IfItCannotReadTheSecret() {
+        int keyId = 50;
+        exchange.administer(new AdminCommands().issueKey(keyId, accountId, Set.of(Scope.TRADE, Scope.MANAGE)));
+
+        CommandRun run = runCommand("api-key", "create", "owner", "--scopes", "trade", "--key", keyId);
+
+        assertThat(run.output()).contains("created key=");
+        assertThat(run.exitCode()).isEqualTo(7);
     }
 
     @Test
