@@ -153,14 +153,16 @@ final class ArchiveHoleTest extends RunbookFixture {
     /** The operators keep what only one archive has until their log is short of space. The commands change no state. */
     private void fillLogUntilPruned(long index) {
         var commands = new Commands();
-        IntStream.range(0, 200).forEach(_ -> commands.cancelOrder(0, "unknown"));
         int accountId = 100;
         exchange.administer(new AdminCommands()
                 .setAccount(accountId, 0, /* requestsPerSecond= */ 1_000_000)
                 .issueKey(accountId, accountId, Set.of(Scope.TRADE)));
         try (ExchangeClient trader = exchange.connectClient(accountId).enableResubmission()) {
             Waits.waitUntil("every operator has pruned index=" + index, TIMEOUT, () -> {
-                IntStream.range(0, 10).forEach(_ -> trader.executeBatch(commands));
+                for (int batchCount = 0; batchCount < 10; batchCount++) {
+                    IntStream.range(0, 200).forEach(_ -> commands.cancelOrder(0, "unknown"));
+                    trader.executeBatch(commands);
+                }
                 return cluster.listOperators().stream()
                         .allMatch(node -> waitForStatus(node, _ -> true)
                                         .at("/log/baseIndex")
