@@ -28,10 +28,26 @@ The stale bound could only pass a check that the exact one fails, and only for a
 After a mismatch, `MarginWaiverSearch` selects failures to waive, and the caller replays from its snapshot. Only a matching hash confirms a choice. Nothing is stored.
 
 **Cost.** One replay from the last snapshot for each attempt, at every start that passes the order. A restore of such a log replays it once more. Another cause of a mismatch is reported up to 64 replays later,
-if such failures precede it. An operator's own log has a hash only at its end and at checkpoints, so among over 64 candidates the search can fail, and the operator then refuses as before.
-A restore from an operator's backup has no hash after the last checkpoint, and rejects such an order there.
+if such failures precede it. An operator's own log has a hash only at its end and at checkpoints, so the search [can fail](r6-recovery-02-rejections-defeat-waiver-search.md), and the operator then refuses as before.
+I first wrote that this takes over 64 candidates; a model tester did it with 12, and found that [a restore lacked the last hash](r6-recovery-01-restore-drops-waived-fill.md).
+It also saw 45 such orders cause 44 reloads of a new cluster and abort one handoff, and peers' trial hashes refute a right choice in 3 of 7 starts, each of which served in the end.
 
 ## Tests
 
 `LeverageCacheScenarioTest` and `CacheTwinTest` fail without the fix. `ReleaseUpgradeTest.keepsTheFillsThatAStaleMarginCacheAllowed` fires the bug twice on 9953d830, and then
 restarts, upgrades, replays and reindexes with this build; without the search its restart never became ready. `MarginWaiverSearchTest` covers the search.
+
+## Builds without one statement
+
+A script deleted, one at a time, 163 statements that update or discard a cache. It selected them by name, in the margin sums, the markets' versions and indexes, the live orders,
+the triggers, the step budget, the search hints and the windows' delta records. It did not cover the links and counts of orders, accounts and sessions, which the checker recomputes whole.
+Each build ran a part of the engine's tests and seeds. The first pass showed gaps, which led to the checks of the time indexes, the live orders and outdated exact sums, and to one test of the step budget.
+
+In the end 148 builds failed a test, crashed or never finished. These 15 passed:
+
+| Deleted | Count | Why no result changes, by reading |
+| --- | --- | --- |
+| The store of a page, result block, skipped stop, skipped trigger (2), summed account, settled funding version, `HAS_INITIAL_MARGIN` or `secondTierMinNotional` | 9 | Without it the value is computed again at each use |
+| The clearing of `hasMovedLastPrice`, `skipTimeMs` or `mayHaveDueOrders` | 3 | The search only runs more often |
+| `claimInitialMargin` for a window's sender or maker | 2 | The account is not certified, and takes the exact checks |
+| The reset of the summed account at a batch's end | 1 | A charge resets it again before any use |

@@ -17,6 +17,7 @@ One in eight simulator seeds runs with it.
 crossed the old gateway's close. The reset discarded the `SUPERSEDED` notice. The SDK now treats any close of the old link during its own login like that notice, and reports a disconnect if the login fails. The test is unchanged.
 
 **Cost.** A second sync in series on the order path. The [earlier comparison](../release-rule.md#result) of the two rules had a p50 of about 1.6 ms against 0.8 ms on one shared disk.
+Together with [the logged hashes](r6-k17-unchecked-replay-tail.md), it raised the [reference p99](../where-the-time-goes.md) from 1.79 to 4.70 ms.
 
 The reproduction waits for an acknowledgment during the stall, which no longer comes. A copy applies the same faults after its last attempt, and checks the last acknowledged order.
 

@@ -12,7 +12,7 @@ State: fixed.
 A recovery has every operator's log or every gateway's hash, so one of them covers the last release. Each operator compares the annotations with its replay.
 They count only after the entry in `released-outputs`, so the deletion of that file still accepts a replay that differs.
 
-**Cost.** Up to one further entry of 40 bytes for each batch, and a sync of the leader's log that begins when a follower's hash arrives. It overlaps the batch's own sync only in part. The latency was not measured on an idle machine.
+**Cost.** Up to one further entry of 40 bytes for each batch, and a sync of the leader's log that begins when a follower's hash arrives. It overlaps the batch's own sync only in part. Its latency was [measured](../where-the-time-goes.md) only together with the gateway's sync.
 Operators of 9953d830 cannot read such a log, but they cannot run rules version 6 either.
 
 **What remains.** An annotation that only the leader had is replaced by the next leader's first one. If all operators crash between that election and its sync, and the gateway is down too, those outputs are unchecked until it returns.
