@@ -11,7 +11,7 @@ State: fixed.
 **Fix.** The bytes that an owner's connections send are paced (`InputBudget`). A connection that overdraws the budget is not read until the debt is repaid. Keys with the `manage` scope have a budget of their own.
 A first version left keys that never log in unpaced, and let each connection overdraw by 64 KiB. Such keys now share one budget, and a read takes at most 16 KiB.
 A model tester then showed that a runaway key's debt paused its firm's cancels for 7.5 s. A read of up to 2 KiB now causes no pause, and a connection is charged to the owner that it served last.
-A revoked key's open connections still spend that budget, which delays the large calls of the firm's other trading keys.
+[A revoked key's open connections](r6-sessions-03-revoked-key-spends-input-budget.md) no longer spend that budget.
 
 **Cost.** An owner can send 2,000 bytes a second for each request of its rate limit, so 2 MB/s by default. A raised limit applies from the next web login of one of its keys.
 

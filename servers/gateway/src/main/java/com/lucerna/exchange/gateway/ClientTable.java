@@ -10,6 +10,7 @@ import com.lucerna.exchange.gateway.feed.FeedSink;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ final class ClientTable {
     /** The lowest queue limit of a client while all queues together exceed theirs. */
     private static final long PRESSURE_QUEUE_LIMIT_BYTES = 64 << 10;
 
-    /** A login's owner is unknown when it displaces a connection, so without a reserve equal owners would displace each other. */
+    /** Closing a connection can cancel orders, so a login prefers another gateway to replacing one of a small owner. */
     static final int RESERVED_SESSIONS_PER_OWNER = 32;
 
     /** Closes a connection with an explanation. */
@@ -119,13 +120,33 @@ final class ClientTable {
         confirmSession(client);
     }
 
-    /** Closes the oldest session of the owner that has the most, and returns false if no owner has more than its reserve. */
-    boolean tryCloseExcessSession() {
-        ClientConnection client = sessionsByOwner.findExcessItem(RESERVED_SESSIONS_PER_OWNER);
+    /** Returns whether an owner has more sessions than its reserve. */
+    boolean hasExcessSession() {
+        return sessionsByOwner.findExcessItem(RESERVED_SESSIONS_PER_OWNER) != null;
+    }
+
+    /**
+     * Makes room for an accepted login of {@code ownerId} with {@code scopes}, or returns false. It closes the oldest session of the
+     * owner that has the most, or else one of {@code ownerId} that this key can control. Neither can replace the new session in turn.
+     */
+    boolean tryCloseExcessSession(int ownerId, byte scopes) {
+        ClientConnection client = sessionsByOwner.findExcessItem(
+                Math.max(RESERVED_SESSIONS_PER_OWNER, sessionsByOwner.getItemCount(ownerId) + 1));
+        int controlRank = getControlRank(scopes);
+        if (client == null && controlRank > 0) {
+            client = sessionsByOwner.findOldestItem(ownerId, other -> getControlRank(other.scopes) < controlRank);
+        }
         if (client != null) {
-            close(client, CloseReason.SESSION_LOST, "the gateway is full, and this owner has the most connections");
+            close(client, CloseReason.SESSION_LOST, "the gateway is full, and this owner has too many connections");
         }
         return client != null;
+    }
+
+    private static int getControlRank(byte scopes) {
+        if (ScopesDecoder.manage(scopes)) {
+            return 2;
+        }
+        return ScopesDecoder.risk(scopes) ? 1 : 0;
     }
 
     /** Records that the present leader has accepted the session, and so will report its end. */

@@ -39,6 +39,9 @@ final class InputQueue {
     private static final int HEADER_BYTES = 24;
     private static final int MAX_ENTRY_BYTES = Limits.MAX_COMMAND_LIST_BYTES + 128;
 
+    /** The logins that may await the engine beyond {@code max_connections}. Each can cause one more disconnect. */
+    static final int MAX_EXCESS_LOGIN_COUNT = 64;
+
     static final int DISCONNECT_ENTRY_BYTES =
             getEntryBytes(Messages.HEADER_BYTES + DisconnectInputEncoder.BLOCK_LENGTH);
 
@@ -51,7 +54,8 @@ final class InputQueue {
     InputQueue(GatewaySettings settings) {
         capacity = settings.inputQueueBytes();
         buffer = new UnsafeBuffer(ByteBuffer.allocateDirect(capacity + MAX_ENTRY_BYTES));
-        admissionLimitBytes = capacity - settings.maxConnections() * DISCONNECT_ENTRY_BYTES - 2 * MAX_ENTRY_BYTES;
+        int disconnectCount = settings.maxConnections() + MAX_EXCESS_LOGIN_COUNT;
+        admissionLimitBytes = capacity - disconnectCount * DISCONNECT_ENTRY_BYTES - 2 * MAX_ENTRY_BYTES;
     }
 
     private static int getEntryBytes(int messageLength) {

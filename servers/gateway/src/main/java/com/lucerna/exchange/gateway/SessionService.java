@@ -70,6 +70,9 @@ final class SessionService {
     private final HelloEncoder helloEncoder = new HelloEncoder();
     private long nextLoginId;
 
+    /** The entries of {@link #loginsById} that add no session. */
+    private int revalidationCount;
+
     SessionService(
             Gateway gateway,
             ShardParts parts,
@@ -139,13 +142,10 @@ final class SessionService {
             sendAcceptance(client, login.connectionNumber());
             return;
         }
-        InputQueue queue = parts.queue();
         if (parts.admission().isMajorityLost()
                 || parts.clients().isDraining()
-                || !queue.hasRoom()
-                || (parts.clients().getSessionCount() + loginsById.size()
-                                >= gateway.getSettings().maxConnections()
-                        && !parts.clients().tryCloseExcessSession())) {
+                || !parts.queue().hasRoom()
+                || !hasRoomForLogin()) {
             rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
             return;
         }
@@ -166,6 +166,16 @@ final class SessionService {
         loginIdsByAge.add(loginId);
         client.state = ClientConnection.State.LOGGING_IN;
         client.challenge = null;
+    }
+
+    /** A revoked key passes {@link #authenticate}, so a login replaces a session only once the engine has accepted it. */
+    private boolean hasRoomForLogin() {
+        int excessCount = parts.clients().getSessionCount()
+                + (loginsById.size() - revalidationCount)
+                - gateway.getSettings().maxConnections();
+        return excessCount < 0
+                || (excessCount < InputQueue.MAX_EXCESS_LOGIN_COUNT
+                        && parts.clients().hasExcessSession());
     }
 
     private void logAbsence(LoginDecoder login, int durationMs) {
@@ -203,6 +213,7 @@ final class SessionService {
                     .putBytes(input.offset(), login.buffer(), Messages.HEADER_BYTES, LoginInputEncoder.BLOCK_LENGTH);
             long entry = queue.commit(input, InputQueue.AWAITING_LOGIN, 0, parts.getTimeNs());
             loginsById.put(loginId, new PendingLogin(client, entry, kind));
+            revalidationCount += kind == LoginKind.REVALIDATION ? 1 : 0;
         }
     }
 
@@ -256,6 +267,7 @@ final class SessionService {
         parts.queue().setState(pending.entry(), InputQueue.DONE);
         ClientConnection client = pending.client();
         if (pending.kind() == LoginKind.REVALIDATION) {
+            revalidationCount--;
             if (login.status() != LoginStatus.ACCEPTED) {
                 endSession(client, getEndReason(client, login));
             } else if (login.sessionId() != client.sessionId || login.connectionId() != client.connectionId) {
@@ -289,9 +301,20 @@ final class SessionService {
             // From rules version 6 on, the engine refuses this login itself.
             logDisconnect(client, /* isCleanLogout= */ true);
             rejectLogin(client, LoginStatus.UNKNOWN_SUB_ACCOUNT, 0);
-        } else {
+        } else if (parts.clients().getSessionCount() < gateway.getSettings().maxConnections()
+                || parts.clients().tryCloseExcessSession(getOwnerId(login), (byte)
+                        login.scopes().getRaw())) {
             acceptLogin(client, login);
+        } else {
+            // The login has taken its session, which UNAVAILABLE would deny.
+            logDisconnect(client, /* isCleanLogout= */ false);
+            parts.metrics().failedLogins.increment();
+            parts.clients().close(client, CloseReason.SESSION_LOST, "the gateway is full");
         }
+    }
+
+    private static int getOwnerId(LoginOutputDecoder login) {
+        return login.ownerId() == 0 ? login.accountId() : login.ownerId();
     }
 
     /** Keeps the login of a closing connection from taking its session later, when the client may be connected elsewhere. */
@@ -356,7 +379,7 @@ final class SessionService {
         client.state = ClientConnection.State.ACTIVE;
         client.accountId = login.accountId();
         client.scopes = (byte) login.scopes().getRaw();
-        client.budgetAccountId = login.ownerId() == 0 ? login.accountId() : login.ownerId();
+        client.budgetAccountId = getOwnerId(login);
         client.budget = gateway.getBudgets().acquireBudget(client.budgetAccountId, parts.getTimeNs());
         gateway.setRateLimit(client.budgetAccountId, login.requestsPerSecond(), login.position());
         // Otherwise each new connection could send one frame beyond the budget.

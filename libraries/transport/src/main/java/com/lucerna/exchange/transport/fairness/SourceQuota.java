@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,19 @@ public final class SourceQuota<T> {
         return holdersBySize.isEmpty() || holdersBySize.last().items.size() <= reservedCount
                 ? null
                 : holdersBySize.last().items.getFirst();
+    }
+
+    public synchronized int getItemCount(Object source) {
+        Holder<T> holder = holdersBySource.get(source);
+        return holder == null ? 0 : holder.items.size();
+    }
+
+    /** Returns the oldest item of {@code source} that satisfies {@code condition}, or null. */
+    public synchronized @Nullable T findOldestItem(Object source, Predicate<T> condition) {
+        Holder<T> holder = holdersBySource.get(source);
+        return holder == null
+                ? null
+                : holder.items.stream().filter(condition).findFirst().orElse(null);
     }
 
     private void removeAnonymous(T item) {

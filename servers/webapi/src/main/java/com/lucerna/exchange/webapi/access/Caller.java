@@ -22,7 +22,7 @@ import org.agrona.concurrent.EpochClock;
 
 /**
  * The peer of one connection, and the limits that apply to it. They count it under its address until one of its API
- * keys has logged in, and under that key's owner from then on. Used only on the connection's thread.
+ * keys has logged in, and under that key's owner until the key's session ends. Used only on the connection's thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
 public final class Caller {
@@ -40,7 +40,13 @@ public final class Caller {
     private final InputGate input;
     private final Map<Integer, CallSequencer> sequencersByKeyId = new HashMap<>();
     private final CallSequencer listenKeySequencer = new CallSequencer();
+    private final Object address;
     private volatile Object source;
+
+    /** Of the key by which the connection spends an owner's budgets. */
+    private BooleanSupplier isSessionOpen = () -> true;
+
+    private boolean hasOwnerBudget;
     private boolean hasKey;
     private int freeSignatureCheckCount = FREE_SIGNATURE_CHECK_COUNT;
 
@@ -62,7 +68,8 @@ public final class Caller {
         this.channel = channel;
         authenticator = new Authenticator(
                 policy.masterSecrets(), policy.history(), this::tryChargeSignatureCheck, policy.clock());
-        input = new InputGate(channel);
+        input = new InputGate(channel, this::detachOwnerIfSessionEnded);
+        address = source;
         this.source = source;
         limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);
     }
@@ -135,15 +142,36 @@ public final class Caller {
         return key;
     }
 
-    /** Counts the connection under the first {@code ownerId} other than 0. Call it on the thread of the accounts' sessions. */
-    public void attachOwner(int ownerId, InputBudget inputBudget) {
+    /** Counts the connection under the first {@code ownerId} other than 0, while {@code isOpen} holds. Any thread may call it. */
+    public synchronized void attachOwner(int ownerId, BooleanSupplier isOpen) {
         if (ownerId != 0 && !(source instanceof OwnerSource)) {
             source = new OwnerSource(ownerId);
-            input.setBudget(inputBudget);
+            isSessionOpen = isOpen;
             policy.connections().moveItem(source, channel);
-        } else {
+        }
+    }
+
+    /** Charges later bytes to {@code inputBudget} while {@code isOpen} holds. Call it only for a signed call, on any thread. */
+    public synchronized void attachInputBudget(InputBudget inputBudget, BooleanSupplier isOpen) {
+        if (hasOwnerBudget) {
             // A proxy's connection serves many owners.
             input.switchBudget(inputBudget);
+        } else {
+            input.setBudget(inputBudget);
+        }
+        hasOwnerBudget = true;
+        isSessionOpen = isOpen;
+    }
+
+    /** Without its session nothing would report the key's revocation, so the connection counts as a new one. */
+    private synchronized void detachOwnerIfSessionEnded() {
+        if (!isSessionOpen.getAsBoolean()) {
+            isSessionOpen = () -> true;
+            hasOwnerBudget = false;
+            hasKey = false;
+            source = address;
+            policy.connections().moveItem(source, channel);
+            input.switchBudget(null);
         }
     }
 

@@ -28,12 +28,15 @@ public final class InputGate extends ChannelDuplexHandler {
     private static final int MAX_UNPACED_READ_BYTES = 2 << 10;
 
     private final Channel channel;
+    private final Runnable beforeCharge;
     private int pauseCount;
     private @Nullable InputBudget budget;
     private @Nullable Future<?> pacingTimer;
 
-    InputGate(Channel channel) {
+    /** @param beforeCharge runs before each read is charged, and may change the budget */
+    InputGate(Channel channel, Runnable beforeCharge) {
         this.channel = channel;
+        this.beforeCharge = beforeCharge;
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES));
@@ -54,8 +57,8 @@ public final class InputGate extends ChannelDuplexHandler {
         endPacing();
     }
 
-    /** Charges later bytes to {@code newBudget}. A pause continues, or alternating keys would escape it. */
-    synchronized void switchBudget(InputBudget newBudget) {
+    /** Charges later bytes to {@code newBudget}, or to none. A pause continues, or alternating keys would escape it. */
+    synchronized void switchBudget(@Nullable InputBudget newBudget) {
         budget = newBudget;
     }
 
@@ -66,6 +69,7 @@ public final class InputGate extends ChannelDuplexHandler {
     /** The bytes that overdraw the budget still pass, so a quiet connection's next call never waits. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        beforeCharge.run();
         chargeBytes(((ByteBuf) message).readableBytes());
         context.fireChannelRead(message);
     }

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.FeedMonitor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountFeed implements SessionListener {
     final AsyncSession session;
+
+    /** Connections read it on their own threads, and may outlive this feed. */
+    final AtomicBoolean isSessionOpen = new AtomicBoolean(true);
+
     private final UserStream stream;
     private final IntConsumer listenKeyListener;
     private final FeedGroups groups;
@@ -90,6 +95,7 @@ final class AccountFeed implements SessionListener {
 
     /** Must follow the session's end. */
     void leaveGroup(String reason) {
+        isSessionOpen.set(false);
         stream.interruptStreams(reason);
         setSubscribed(false);
         if (feedGroup != null) {

@@ -113,12 +113,18 @@ public final class WebAccount {
         return feed.holdSubscription(() -> waitForStream().thenCompose(addSubscriber));
     }
 
-    /** Counts a connection under this key's owner. */
+    /** Counts a connection and its input under this key's owner. The connection must have shown this key's signature. */
     public void attachCaller(Caller caller) {
         FeedGroups.Group group = feed.findGroup();
         if (group != null) {
-            caller.attachOwner(group.ownerId, group.budgets.getInputBudget(feed.getScopes()));
+            attachListener(caller);
+            caller.attachInputBudget(group.budgets.getInputBudget(feed.getScopes()), feed.isSessionOpen::get);
         }
+    }
+
+    /** Counts a connection under this key's owner, but not its input, because a listen key needs no secret. */
+    public void attachListener(Caller caller) {
+        caller.attachOwner(getOwnerId(), feed.isSessionOpen::get);
     }
 
     /** Returns the account whose budgets this key uses, or 0 unless it is logged in. */

@@ -102,7 +102,7 @@ final class ConnectionStreams {
                         "",
                         account -> account.startStream(
                                 userStream -> account.listenKeyLease.runIfValid(key.generation(), () -> {
-                                    account.attachCaller(caller);
+                                    account.attachListener(caller);
                                     stream.userSubscribers = userStream.getSubscribers();
                                     userStream.getSubscribers().addSubscriber(stream);
                                 }))))

@@ -295,10 +295,11 @@ public final class WebApi {
             CallSequencer sequencer = caller.getListenKeySequencer();
             Function<Integer, JsonNode> formatter = generation -> Json.createObject()
                     .put("listenKey", new ListenKey(key, generation).computeToken(caller.getHistoryId()));
-            return callPrivate(sessions -> sessions.startListenKeyCall(key, sequencer, (account, ticket) -> {
-                account.attachCaller(caller);
-                return ticket.waitForEarlierResults().thenCompose(_ -> endpoint.apply(account, formatter));
-            }));
+            return callPrivate(sessions -> sessions.startListenKeyCall(
+                    key,
+                    sequencer,
+                    (account, ticket) ->
+                            ticket.waitForEarlierResults().thenCompose(_ -> endpoint.apply(account, formatter))));
         });
     }
 

@@ -17,27 +17,14 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class AuthenticatorTest {
-    private static final byte[] MASTER_SECRET = new byte[32];
+    static final byte[] MASTER_SECRET = new byte[32];
     private static final SigningKey PRIVATE_KEY = SigningKey.generateKey(new SplittableRandom(1));
     private static final String TEXT = "timestamp=1000";
     private static final ExchangeHistory HISTORY =
             new ExchangeHistory(1, 7, 7, 0, 0, "", 0, 0, List.of(new ExchangeHistory.KeyRange(7, 100, 200)));
 
-    private final AnonymousCallLimiter limiter = new AnonymousCallLimiter(80, () -> 1_000);
-    private final Authenticator authenticator = new Authenticator(
-            new AcceptedSecrets(List.of(MASTER_SECRET)), HISTORY, keyId -> limiter.tryAcquire(keyId, 1), () -> 1_000);
-
-    @Test
-    void oneKeyTakesAtMostHalfOfTheSignatureChecks() {
-        for (int count = 0; count < 40; count++) {
-            assertThat(authenticator.authenticateCall(signCall(7), true).keyId())
-                    .isEqualTo(7);
-        }
-
-        assertThatThrownBy(() -> authenticator.authenticateCall(signCall(7), true))
-                .hasMessageContaining("Too many");
-        assertThat(authenticator.authenticateCall(signCall(8), true).keyId()).isEqualTo(8);
-    }
+    private final Authenticator authenticator =
+            new Authenticator(new AcceptedSecrets(List.of(MASTER_SECRET)), HISTORY, _ -> true, () -> 1_000);
 
     @Test
     void refusesTheKeyThatALostHistoryHadUnderTheSameId() {
@@ -47,7 +34,7 @@ class AuthenticatorTest {
                 .hasMessageContaining("Invalid API-key");
     }
 
-    private static ApiCall signCall(int keyId) {
+    static ApiCall signCall(int keyId) {
         return signCall(keyId, 0);
     }
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class InputGateTest {
     private final InputBudget budget = new InputBudget();
     private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final InputGate gate = new InputGate(channel);
+    private final InputGate gate = new InputGate(channel, () -> {});
 
     @BeforeEach
     void addGate() {

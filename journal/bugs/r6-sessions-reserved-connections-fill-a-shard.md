@@ -1,0 +1,13 @@
+# 1,024 owners with 32 connections each fill a shard
+
+State: open.
+
+**Found by** a model, by calculation.
+
+**How it shows.** At the default `max_connections`, a further owner's first login then gets `UNAVAILABLE` at that shard. Anyone with money can be that many owners.
+
+**Cause.** A login never replaces a connection of another owner that has at most 32.
+
+**Design considered, and not built.** Without that reserve, the clients of a lost gateway would close ordinary traders' connections at a full one, which can cancel their orders, instead of trying the next gateway.
+
+**Test.** `FullShardTest.ownersWithManyConnectionsLeaveRoomForAnother`, an expected failure.
