@@ -7,6 +7,8 @@ import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.operator.service.OutputMark;
+import com.lucerna.exchange.operator.snapshot.store.OutputMarkFile;
 import com.lucerna.exchange.replication.snapshot.BlockIo;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
 import com.lucerna.exchange.volume.DirectVolume;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.agrona.concurrent.SystemNanoClock;
 
 /** The directories of an operator's log and snapshots, or of a backup of them. */
 record DataLocation(String name, int generation, Path logDirectory, Path snapshotDirectory) {
@@ -100,6 +103,24 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
     /** Offline tools share no disk with a log that clients wait for, so they use the largest requests. */
     static BlockIo createBlockIo() {
         return new BlockIo(FrozenState.MAX_CHUNK_LENGTH / 1024);
+    }
+
+    OutputMark loadOutputMark() {
+        try (OutputMarkFile file = openOutputMarkFile()) {
+            return file.getMark();
+        }
+    }
+
+    /** Writes no file for {@link OutputMark#NONE}. */
+    void saveOutputMark(OutputMark mark) {
+        try (OutputMarkFile file = openOutputMarkFile()) {
+            file.setMark(mark);
+            file.saveIfDue();
+        }
+    }
+
+    private OutputMarkFile openOutputMarkFile() {
+        return new OutputMarkFile(new DirectVolume(snapshotDirectory), SystemNanoClock.INSTANCE);
     }
 
     SnapshotFiles openSnapshotFiles() {

@@ -49,6 +49,8 @@ final class HistoryCopier {
         history.getCertificates().stream()
                 .filter(certificate -> certificate.checkpoint().epoch() <= lastEpoch)
                 .forEach(target.openSnapshotFiles()::writeCertificate);
+        // Without it, an operator would serve a replay that changes results after the last checkpoint.
+        target.saveOutputMark(history.getOutputMark());
         OfflineLogReader source = history.getLog();
         LogAddress start = history.getCopyAddress();
         writeLog(target, ownerId, settings, start, appender -> {

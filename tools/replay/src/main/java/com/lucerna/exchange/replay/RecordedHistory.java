@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.handoff.WatermarkFile;
+import com.lucerna.exchange.operator.service.OutputMark;
 import com.lucerna.exchange.replication.snapshot.LogAddress;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.snapshot.SnapshotFiles;
@@ -29,6 +30,7 @@ final class RecordedHistory implements ReplaySource {
     private final Deployment deployment;
     private final DataLocation location;
     private final ClusterConfig cluster;
+    private final OutputMark outputMark;
     private final OfflineLogReader log;
     private final boolean hasExplicitStart;
     private final NavigableMap<Long, CheckpointCertificate> certificates = new TreeMap<>();
@@ -54,6 +56,8 @@ final class RecordedHistory implements ReplaySource {
                 .mapToLong(snapshot -> getOwnAddress(snapshot).index())
                 .max()
                 .orElse(0);
+        // A running operator moves its mark, so it is read before the log.
+        outputMark = location.loadOutputMark();
         log = openLog(snapshotIndex);
         try {
             // A log that ends early leads only to a state that a snapshot has passed.
@@ -79,6 +83,11 @@ final class RecordedHistory implements ReplaySource {
 
     OfflineLogReader getLog() {
         return log;
+    }
+
+    /** Returns the hash of the outputs that the operator released, or {@link OutputMark#NONE} if the log ends before its entry. */
+    OutputMark getOutputMark() {
+        return outputMark.index() <= log.getLastIndex() ? outputMark : OutputMark.NONE;
     }
 
     Optional<StoredSnapshot> findStartSnapshot() {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.operator.service.OutputMark;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -14,6 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupWriterTest {
     @TempDir
@@ -79,6 +82,18 @@ class BackupWriterTest {
         writeBackup(source, directory.resolve("backup"));
         assertThat(RecordedExchange.listPositions(loadBackup(directory.resolve("backup"), 500)))
                 .endsWith(600L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "6, false"})
+    void keepsTheHashOfTheReleasedOutputsIfTheLogHasItsEntry(long index, boolean isKept) {
+        DataLocation source = exchange.writeOperator(1, 5, 3);
+        var mark = new OutputMark(
+                /* term= */ 1, index, /* position= */ index, /* timeMs= */ 1000 * index, /* hashPrefix= */ 7);
+        source.saveOutputMark(mark);
+        writeBackup(source, directory.resolve("backup"));
+        assertThat(loadBackup(directory.resolve("backup"), 3).loadOutputMark())
+                .isEqualTo(isKept ? mark : OutputMark.NONE);
     }
 
     private static void overwriteSecondBlock(Path segment) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.replication.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.MarginWaivers;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -56,6 +57,24 @@ final class MarginWaiverSearchTest {
 
         assertThat(search.reviseWaivers(0, 20)).isTrue();
         assertThat(replayLog(20)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-recovery-02-rejections-defeat-waiver-search", message = "whether the search goes on")
+    void findsOneWaiverAfterElevenRejectionsOfAnotherAccount() {
+        while (true) {
+            MarginWaivers waivers = search.startAttempt();
+            List<Integer> waivedPositions = IntStream.rangeClosed(1, 12)
+                    .filter(position -> waivers.isWaived(position, position == 12 ? 4 : 5, 1, 100))
+                    .boxed()
+                    .toList();
+            if (waivedPositions.equals(List.of(12))) {
+                return;
+            }
+            assertThat(search.reviseWaivers(0, 12))
+                    .as("whether the search goes on")
+                    .isTrue();
+        }
     }
 
     /** Returns the waived positions. */
