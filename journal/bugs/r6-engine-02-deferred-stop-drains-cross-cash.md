@@ -14,7 +14,7 @@ And a release never went below the position's initial margin at the mark. So any
 
 Under rules version 6:
 
-- An order that cannot rest gets its top-up only if a dry run finds a fill.
+- An order that cannot rest gets its top-up only if a dry run finds a fill, and [later](r6-rules-03-stop-drains-cross-cash-beside-an-order.md) only one that opens lots.
 - Each setting counts its top-ups as `orderMargin`. That part returns down to the maintenance margin once no order needs it. A fill that opens lots first takes from it what the position's initial margin needs.
 
 A return to version 5 drops `orderMargin`. Orders from before version 6 have none, so their cash returns by the old rule.

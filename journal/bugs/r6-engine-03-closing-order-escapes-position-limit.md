@@ -10,7 +10,7 @@ The written rule counted no lots for an order within the size of the opposite po
 
 ## Fix
 
-Under rules version 6, every order that can rest and is not reduce-only counts, for the owner, the account and the key.
+Under rules version 6, every order that can rest and is not reduce-only counts, for the owner, the account and the key. [A later fix](r6-rules-02-position-limit-ends-stop-loss.md) exempts a position that cost at most the limit.
 
 ## Cost
 

@@ -11,7 +11,7 @@ A top-up had the checks of a withdrawal, which a halted position forbids. And a 
 ## Fix
 
 Under rules version 6, withdrawable cash may move to an isolated account during a halt, also by `AdjustMargin`. The halted position keeps its whole notional, as it does against a cross order.
-An isolated stop that lacks margin waits while its holder has a position that is not live or has an outdated mark. This has no cost.
+An isolated stop that lacks margin waits while its holder has a position that is not live or has an outdated mark. [A later fix](r6-rules-01-halted-short-moves-cash-to-isolated.md) allows the move only beside halted longs.
 
 ## Test
 

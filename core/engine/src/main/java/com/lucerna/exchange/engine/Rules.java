@@ -230,6 +230,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V5;
     }
 
+    /** The funding after a due one follows the earliest time, so a clock step that is undone skips none. */
+    public boolean schedulesFundingAfterEarliestTime() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean appliesFundingAtStaleIndex() {
         return version >= RulesVersion.V5;
     }
@@ -324,7 +329,7 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
-    /** An order that can rest counts toward each position limit, unless it is reduce-only. */
+    /** A closing order that can rest counts toward each position limit below its position's cost, unless it is reduce-only. */
     public boolean limitsRestingClosingOrders() {
         return version >= RulesVersion.V6;
     }

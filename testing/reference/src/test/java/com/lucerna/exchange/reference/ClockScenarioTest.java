@@ -2,6 +2,8 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.FundingEventDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -170,6 +172,22 @@ final class ClockScenarioTest extends ScenarioSupport {
                 B, List.of(Commands.encodeMassCancel(1, SideFilter.BOTH), order.encodeCommand())));
 
         assertThat(takeTrades()).containsExactly("1@100");
+    }
+
+    /** A longer step would start a grace period, which takes no premium samples. */
+    @ParameterizedTest
+    @CsvSource({RulesVersion.V5 + ", 2", RulesVersion.CURRENT + ", 3"})
+    void clockStepThatIsUndoneRemovesAFundingOnlyUnderRulesVersion5(int rulesVersion, int expectedFundingCount) {
+        executor.setRulesVersion(rulesVersion);
+        parameters.fundingIntervalMs = 2_000;
+        applyParameters();
+        for (int second = 1; second <= 6; second++) {
+            driver.setClockOffsets(0, second == 2 ? 2_000 : 0);
+            driver.advanceTime(1_000);
+            reportPrice(1, 100);
+        }
+
+        assertThat(takeMessages(FundingEventDecoder.class)).hasSize(expectedFundingCount);
     }
 
     /** Takes one premium sample, and returns the time of the next funding. */

@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -70,6 +71,35 @@ final class IsolatedCashTest extends ScenarioSupport {
         driver.drainPendingWork();
         assertThat(driver.queryExchange().liquidationCount()).isOne();
         assertThat(getCash(A)).isEqualTo(convertToCash(9_400));
+    }
+
+    @ParameterizedTest(name = "stopLots={0}")
+    @ValueSource(ints = {100, 200})
+    void stopThatOnlyClosesLotsMovesNoCashBesideABid(int stopLots) {
+        placeOrder(A, Side.SELL, 100, 110);
+        // Outside the price band, so the stop does not cancel it as a self-trade.
+        placeOrder(A, Side.BUY, 1, 40);
+        placeStop(Side.SELL, stopLots, 98);
+        long oldCrossCash = getCash(A) - getIsolatedCash();
+        for (int price = 98; price >= 96; price--) {
+            placeOrder(B, Side.BUY, 1, price);
+            reportPrice(1, price);
+        }
+        assertThat(getPositionLots(A)).isEqualTo(97);
+        assertThat(getCash(A) - getIsolatedCash()).isGreaterThanOrEqualTo(oldCrossCash);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-rules-04-cancel-during-stale-index-keeps-margin", message = "equity after the gap")
+    void orderThatIsCancelledAtAStaleIndexLosesNoMargin() {
+        placeOrder(A, Side.BUY, 200, 90);
+        parameters.indexTimeoutMs = 1_000;
+        applyParameters();
+        driver.advanceTimeWithoutOutage(2_000);
+        cancelOrders(Cancellation.MASS_CANCEL);
+        reportPrice(1, 70);
+        driver.drainPendingWork();
+        assertThat(driver.queryAccount(A).equity()).as("equity after the gap").isEqualTo(convertToCash(9_000));
     }
 
     @ParameterizedTest

@@ -352,6 +352,19 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void aHaltedShortAllowsNoMoveToAnIsolatedAccount() {
+        isolateMarket(A, 10);
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
+        reportPrice(2, 100);
+        executeTrade(A, B, 1, 100);
+        executeTrade(2, B, A, 10, 100);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+
+        assertThat(adjustMargin(A, 5_000)).isEqualTo(ResultCode.MARKET_MODE);
+        assertThat(placeOrder(A, Side.BUY, 100, 100).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
+    }
+
+    @Test
     @ExpectedFailure(bug = "r6-engine-lead-06", message = "equity of the hedged holder")
     void aHolderThatGainedNothingPaysNoHaircut() {
         isolateMarket(A, 1);

@@ -353,6 +353,20 @@ final class OwnerScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(FIRST)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"OWNER, 2", "ACCOUNT, " + FIRST, "KEY, " + FIRST})
+    void stopLimitClosesAShortThatThePriceTookOverTheLimit(RiskLevel level, int targetId) {
+        sendAsManager(encodeRiskLimits(level, targetId, 0, convertToCash(5_000), false));
+        executeTrade(B, FIRST, 49, 100);
+        placeOrder(FIRST, Side.BUY, 49, 104, order -> {
+            order.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+            order.triggerPriceTicks = convertToTicks(103);
+        });
+        placeOrder(B, Side.SELL, 100, 103);
+        reportPrice(1, 103);
+        assertThat(getPositionLots(FIRST)).isZero();
+    }
+
     @Test
     void limitsWhatAnOwnerCreates() {
         assertThat(sendCommands(MANAGER_KEY, 63, index -> encodeCreateSubAccount("s" + index, 0))

@@ -112,9 +112,9 @@ final class Ledger {
     private void checkDebitState(Account account, boolean isTopUp) {
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
         require(
-                (isTopUp && state.hasRules(RulesVersion.V6))
-                        || account.getNonzeroPositions().stream()
-                                .noneMatch(position -> position.market.mode == MarketMode.HALTED),
+                account.getNonzeroPositions().stream()
+                        .filter(position -> position.lots < 0 || !isTopUp || !state.hasRules(RulesVersion.V6))
+                        .noneMatch(position -> position.market.mode == MarketMode.HALTED),
                 ResultCode.MARKET_MODE);
         require(!state.hasOutdatedPosition(account), ResultCode.NO_MARK_PRICE);
     }

@@ -264,7 +264,9 @@ final class OrderEntry {
             return order.canRest()
                     || !order.account.isIsolated()
                     || !state.hasRules(RulesVersion.V6)
-                    || matching.simulateOrder(order, priceTicks, lots).filledLots() > 0;
+                    || order.timeInForce == TimeInForce.FOK
+                    || matching.simulateOrder(order, priceTicks, lots).filledLots()
+                            > order.account.getPosition(market).getReducibleLots(order.side);
         });
     }
 

@@ -120,8 +120,7 @@ final class Ownership {
         var owner = new Target(RiskLevel.OWNER, getOwnerId(order.account.id));
         boolean addsExposure = !order.isReduceOnly
                 && addedLots > 0
-                && (order.account.computeExposureLots(market, order.side) + addedLots > 0
-                        || (order.canRest() && state.hasRules(RulesVersion.V6)));
+                && order.account.computeExposureLots(market, order.side) + addedLots > 0;
         long accountLots = addsExposure ? sumGrossLots(List.of(order.account), order) + addedLots : 0;
         boolean sharesSide = sumGrossLots(listAccounts(owner), order) > sumGrossLots(List.of(order.account), order);
         boolean addsRestingLots = !order.isReduceOnly && addedLots > 0 && order.canRest();
@@ -144,6 +143,15 @@ final class Ownership {
                                 target.equals(owner) ? ownerLots : accountLots,
                                 getLimits(target).maxPosition()),
                         ResultCode.POSITION_NOTIONAL_LIMIT);
+                long maxPosition = getLimits(target).maxPosition();
+                if (addsRestingLots
+                        && state.hasRules(RulesVersion.V6)
+                        && Math.abs(order.account.getPosition(market).cost) > maxPosition) {
+                    requireAt(
+                            target,
+                            isWithinLimit(market, sumGrossLots(List.of(order.account), order) + addedLots, maxPosition),
+                            ResultCode.POSITION_NOTIONAL_LIMIT);
+                }
             }
         }
         require(!sharesSide || ownerLots <= market.parameters.maxPositionLots, ResultCode.POSITION_LIMIT_EXCEEDED);

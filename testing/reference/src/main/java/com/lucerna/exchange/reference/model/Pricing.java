@@ -228,8 +228,12 @@ final class Pricing {
     }
 
     void startFundingInterval(Market market) {
+        startFundingInterval(market, state.latestMs);
+    }
+
+    private static void startFundingInterval(Market market, long timeMs) {
         long intervalMs = market.parameters.fundingIntervalMs;
-        market.nextFundingTimeMs = intervalMs == 0 ? 0 : (state.latestMs / intervalMs + 1) * intervalMs;
+        market.nextFundingTimeMs = intervalMs == 0 ? 0 : (timeMs / intervalMs + 1) * intervalMs;
         market.premiumSamplesPpb.clear();
     }
 
@@ -263,7 +267,7 @@ final class Pricing {
                 }
                 applyFundingRate(market, clampedRatePpb);
             }
-            startFundingInterval(market);
+            startFundingInterval(market, state.hasRules(RulesVersion.V6) ? state.earliestMs : state.latestMs);
         }
     }
 

@@ -218,7 +218,7 @@ public final class Ledger {
         if (GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(state.global) != 0) {
             return ResultCode.WITHDRAWALS_PAUSED;
         }
-        ResultCode code = checkDebit(account, amount, /* allowsHalt= */ false);
+        ResultCode code = checkDebit(account, amount, /* allowsHaltedLongs= */ false);
         if (code != ResultCode.OK) {
             return code;
         }
@@ -241,7 +241,7 @@ public final class Ledger {
     }
 
     ResultCode checkTransfer(long source, long target, long amount) {
-        ResultCode code = checkDebit(source, amount, allowsHalt(target));
+        ResultCode code = checkDebit(source, amount, allowsHaltedLongs(target));
         return code == ResultCode.OK && AccountRecord.CASH.get(target) > EngineLimits.BALANCE_LIMIT - amount
                 ? ResultCode.LIMIT_EXCEEDED
                 : code;
@@ -249,7 +249,7 @@ public final class Ledger {
 
     /** Returns the most of {@code freeCash} that the other checks of a transfer allow. */
     long limitTransfer(long source, long target, long freeCash) {
-        return checkDebitState(source, allowsHalt(target)) != ResultCode.OK
+        return checkDebitState(source, allowsHaltedLongs(target)) != ResultCode.OK
                 ? 0
                 : Math.max(
                         0,
@@ -268,26 +268,30 @@ public final class Ledger {
         recordCredit(amount > 0 ? isolated : holder, Math.abs(amount));
     }
 
-    /** A halted position's notional is not withdrawable, so the rest may back an isolated position as it may a cross one. */
-    private boolean allowsHalt(long target) {
+    /** A halted long's notional bounds its loss and is not withdrawable, so the rest may back an isolated position. Nothing bounds a short's loss. */
+    private boolean allowsHaltedLongs(long target) {
         return MarginSettings.isIsolated(AccountRecord.ACCOUNT_ID.get(target))
                 && state.getRules().fundsIsolatedBesideNonLiveMarkets();
     }
 
-    private ResultCode checkDebit(long account, long amount, boolean allowsHalt) {
-        ResultCode code = amount <= 0 ? ResultCode.INVALID_AMOUNT : checkDebitState(account, allowsHalt);
+    private ResultCode checkDebit(long account, long amount, boolean allowsHaltedLongs) {
+        ResultCode code = amount <= 0 ? ResultCode.INVALID_AMOUNT : checkDebitState(account, allowsHaltedLongs);
         return code == ResultCode.OK && amount > Math.min(getVaultCash(), margin.computeWithdrawable(account))
                 ? ResultCode.INSUFFICIENT_FUNDS
                 : code;
     }
 
-    private ResultCode checkDebitState(long account, boolean allowsHalt) {
+    private ResultCode checkDebitState(long account, boolean allowsHaltedLongs) {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
         for (int marketId = 0;
                 (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            if (!allowsHalt && state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)) {
+            if (state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)
+                    && (!allowsHaltedLongs
+                            || PositionRecord.LOTS.get(
+                                            accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId))
+                                    < 0)) {
                 return ResultCode.MARKET_MODE;
             }
         }

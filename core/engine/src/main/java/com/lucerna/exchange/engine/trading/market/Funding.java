@@ -57,9 +57,8 @@ public final class Funding {
         long latestMs = RuleClocks.getLatestMs(state.global);
         for (int i = 0, count = state.markets.listFundingMarkets(earliestMs, latestMs, marketIds); i < count; i++) {
             Market market = state.markets.getMarket(marketIds[i]);
-            if (MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record) <= earliestMs
-                    && MarketRecord.PREMIUM_COUNT.get(market.record) > 0
-                    && paysFunding(market)) {
+            boolean isDue = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record) <= earliestMs;
+            if (isDue && MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && paysFunding(market)) {
                 long ratePpb = computeRatePpb(market);
                 if (exceedsUnsettledLimit(market, ratePpb)) {
                     continue;
@@ -69,7 +68,8 @@ public final class Funding {
                 }
                 applyRate(market, ratePpb);
             }
-            restartInterval(market);
+            restartInterval(
+                    market, isDue && state.getRules().schedulesFundingAfterEarliestTime() ? earliestMs : latestMs);
         }
     }
 
@@ -80,13 +80,12 @@ public final class Funding {
                 : market.isLive(state.getSteadyMs());
     }
 
-    /** Clears the samples and schedules the next funding. */
-    void restartInterval(Market market) {
+    /** Clears the samples and schedules the first funding after {@code timeMs}. */
+    void restartInterval(Market market, long timeMs) {
         long intervalMs = MarketRecord.FUNDING_INTERVAL_MS.get(market.record);
         market.prepareWrite();
         MarketRecord.NEXT_FUNDING_TIME_MS.set(
-                market.record,
-                intervalMs == 0 ? 0 : (RuleClocks.getLatestMs(state.global) / intervalMs + 1) * intervalMs);
+                market.record, intervalMs == 0 ? 0 : (timeMs / intervalMs + 1) * intervalMs);
         state.markets.indexFundingTime(market);
         clearSamples(market);
     }

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.protocol.FeeRates;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
@@ -62,7 +63,7 @@ public final class MarketListing {
         storeParameters(command.sbeRewind(), market.record);
         if (command.fundingIntervalMs() != MarketRecord.FUNDING_INTERVAL_MS.get(market.record)) {
             MarketRecord.FUNDING_INTERVAL_MS.set(market.record, command.fundingIntervalMs());
-            funding.restartInterval(market);
+            funding.restartInterval(market, RuleClocks.getLatestMs(state.global));
         }
         int previousMarginPpm = market.getCapMarginPpm();
         state.markets.reloadParameters(market);

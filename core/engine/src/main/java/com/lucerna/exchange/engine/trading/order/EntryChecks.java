@@ -94,11 +94,13 @@ public final class EntryChecks {
                 request.replacedPriceTicks,
                 request.replacedLots);
         ResultCode code = checkFunds(request, position, market);
+        // A fill-or-kill order keeps the top-up with which its dry run filled.
         boolean isUsed = amount > 0
                 && code == ResultCode.OK
                 && (OrderRecord.canRest(request.attributes)
                         || !state.getRules().returnsOrderMargin()
-                        || simulator.wouldTrade(request, position, market));
+                        || OrderRecord.unpackTimeInForce(request.attributes) == TimeInForce.FOK.value()
+                        || simulator.wouldOpenLots(request, position, market));
         isolatedMargin.endTopUp(request.accountId, amount, isUsed);
         return code;
     }

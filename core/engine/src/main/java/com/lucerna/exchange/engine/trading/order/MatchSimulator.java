@@ -91,10 +91,14 @@ final class MatchSimulator {
         return wouldFail;
     }
 
-    /** Returns whether the order would have a fill. */
-    boolean wouldTrade(OrderRequest request, long takerPosition, Market market) {
-        simulateUntilMargin(request, takerPosition, market, /* maxFilledLots= */ 0);
-        return remainingLots < request.lots;
+    /** Returns whether the order would have a fill that opens lots. */
+    boolean wouldOpenLots(OrderRequest request, long takerPosition, Market market) {
+        int reducibleLots = Sides.getReducibleLots(PositionRecord.LOTS.get(takerPosition), request.getSide());
+        if (request.lots <= reducibleLots) {
+            return false;
+        }
+        simulateUntilMargin(request, takerPosition, market, reducibleLots);
+        return request.lots - remainingLots > reducibleLots;
     }
 
     private boolean simulateUntilMargin(OrderRequest request, long takerPosition, Market market, int maxFilledLots) {

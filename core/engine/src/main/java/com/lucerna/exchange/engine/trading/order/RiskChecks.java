@@ -66,30 +66,45 @@ public final class RiskChecks {
         int side = request.getSide();
 
         boolean addsLots = addedLots > 0 && !request.hasAttribute(OrderRecord.REDUCE_ONLY);
-        // A closing order that rests opens a position if a reduce-only order closes the present one first.
         boolean addsRestingLots = addsLots && OrderRecord.canRest(request.attributes);
-        boolean addsExposure = (addsRestingLots && state.getRules().limitsRestingClosingOrders())
-                || (addsLots
-                        && PositionRecord.getOpenLots(position, side) + addedLots
-                                > Sides.getReducibleLots(PositionRecord.LOTS.get(position), side));
+        boolean addsExposure = addsLots
+                && PositionRecord.getOpenLots(position, side) + addedLots
+                        > Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
+        // A closing order that rests opens a position if a reduce-only order closes the present one first.
+        long restingLots = addsRestingLots && state.getRules().limitsRestingClosingOrders()
+                ? getGrossLots(position, side) + addedLots
+                : 0;
         long accountLots = addsExposure ? getGrossLots(position, side) + addedLots : 0;
         long otherLots =
                 addsExposure || addsRestingLots ? sumGrossLots(owner, market, side) - getGrossLots(position, side) : 0;
         long ownerLots = otherLots > 0 ? otherLots + getGrossLots(position, side) + addedLots : accountLots;
 
-        ResultCode code = checkControl(RiskLevel.OWNER, owner, request, market, ownerLots);
+        ResultCode code = checkControl(RiskLevel.OWNER, owner, request, market, position, ownerLots, restingLots);
         if (code == ResultCode.OK) {
-            code = checkControl(RiskLevel.ACCOUNT, member, request, market, accountLots);
+            code = checkControl(RiskLevel.ACCOUNT, member, request, market, position, accountLots, restingLots);
         }
         if (code == ResultCode.OK) {
-            code = checkControl(RiskLevel.KEY, keys.getRecord(keyId), request, market, accountLots);
+            code = checkControl(
+                    RiskLevel.KEY, keys.getRecord(keyId), request, market, position, accountLots, restingLots);
         }
         boolean isOverMarketLimit = otherLots > 0 && ownerLots > MarketRecord.MAX_POSITION_LOTS.get(market.record);
         return code == ResultCode.OK && isOverMarketLimit ? ResultCode.POSITION_LIMIT_EXCEEDED : code;
     }
 
-    private ResultCode checkControl(RiskLevel level, long target, OrderRequest request, Market market, long grossLots) {
+    /** {@code restingLots} count only beside a position that cost more than the limit, so that no price move ends the exits of another. */
+    private ResultCode checkControl(
+            RiskLevel level,
+            long target,
+            OrderRequest request,
+            Market market,
+            long position,
+            long grossLots,
+            long restingLots) {
         long control = owners.getControl(level, target);
+        long maxPositionNotional = RiskControlRecord.MAX_POSITION_NOTIONAL.get(control);
+        long countedLots = Math.abs(PositionRecord.COST.get(position)) > maxPositionNotional
+                ? Math.max(grossLots, restingLots)
+                : grossLots;
         ResultCode code;
         if (RiskControlRecord.STATE.get(control) == TradingState.BLOCKED.value()) {
             code = ResultCode.TRADING_BLOCKED;
@@ -99,7 +114,7 @@ public final class RiskChecks {
             code = ResultCode.REDUCE_ONLY_REQUIRED;
         } else if (exceedsLimit(market, request.lots, RiskControlRecord.MAX_ORDER_NOTIONAL.get(control))) {
             code = ResultCode.ORDER_NOTIONAL_LIMIT;
-        } else if (exceedsLimit(market, grossLots, RiskControlRecord.MAX_POSITION_NOTIONAL.get(control))) {
+        } else if (exceedsLimit(market, countedLots, maxPositionNotional)) {
             code = ResultCode.POSITION_NOTIONAL_LIMIT;
         } else {
             return ResultCode.OK;
