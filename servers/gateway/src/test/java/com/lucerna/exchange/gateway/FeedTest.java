@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.util.ArrayList;
@@ -64,6 +65,20 @@ class FeedTest {
         TestClient client = subscribe(2);
         publishThrough(10);
         assertThat(client.takeReceived()).containsExactly("MARKET GAP 10", "event 10");
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-k20-gap-although-another-operator-has-the-events",
+            message = "frames of the resumed feed")
+    void resumesFromAnotherOperatorWhenItsSourceLacksTheEvents() {
+        publishThrough(3);
+        fixture.getFeedOperator().feedPort.oldestSequence = 3;
+        TestClient client = subscribe(2);
+        fixture.advance(1_000);
+        assertThat(client.takeReceived())
+                .as("frames of the resumed feed")
+                .containsExactly("MARKET ACTIVE 2", "event 2", "event 3");
     }
 
     @Test

@@ -65,6 +65,7 @@ public final class OperatorServer extends Server {
     private long checkedCommitIndex;
     private long maxLogFreeBytes = Long.MAX_VALUE;
     private LongPredicate isFailingPosition = _ -> false;
+    private long fatalPosition = -1;
     private long extraLogSyncNs;
     private long constantLogSyncNs;
     private long extraSnapshotSyncNs;
@@ -172,7 +173,8 @@ public final class OperatorServer extends Server {
                 ? new RepeatingEngine(productionEngine)
                 : productionEngine;
         var checked = new CheckedEngine(
-                new FailingEngine(inner, position -> isFailingPosition.test(position)),
+                new FailingEngine(
+                        inner, position -> isFailingPosition.test(position), position -> position == fatalPosition),
                 environment.executions(),
                 hasTwinEngine);
         engine = new DivergentEngine(checked);
@@ -396,6 +398,12 @@ public final class OperatorServer extends Server {
     public Runnable failEngineAt(LongPredicate isFailing) {
         isFailingPosition = isFailing;
         return () -> isFailingPosition = _ -> false;
+    }
+
+    /** Makes every engine throw in the batch at {@code position} whatever its requests, until the returned action runs. */
+    public Runnable failEngineOutsideRequests(long position) {
+        fatalPosition = position;
+        return () -> fatalPosition = -1;
     }
 
     /** Cuts the power, rejects the batch at {@code position} as {@code lucerna reject-input} does, and returns the restart. */

@@ -1,0 +1,172 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RiskLevel;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TradingState;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OwnerCommands;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Expected failures of the trading rules. A has 2,000, and B, C and D have ample cash. */
+final class OpenRuleBugScenarioTest extends ScenarioSupport {
+    private static final int MANAGER_KEY = 10;
+
+    @BeforeEach
+    void createTradersAndSecondMarket() {
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
+        reportPrice(2, 100);
+        createTrader(A, 2_000);
+        createAmpleTraders(B, C, D);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-k04-stale-mark-liquidates-hedged-account",
+            message = "liquidations of the hedged account")
+    void markFromBeforeAnOutageLiquidatesNoHedgedAccount() {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, A, 100, 100);
+        driver.advanceTime(7_000);
+        reportPrice(1, 85);
+        driver.advanceTimeWithoutOutage(36_000);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryExchange().liquidationCount())
+                .as("liquidations of the hedged account")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k06-haircut-in-another-market", message = "equity in the other market")
+    void gapCutsNoGainInAnotherMarketWhileTheFundCanPay() {
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(2_000));
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, D, 100, 100);
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, convertToTicks(61), 2, convertToTicks(110))));
+        driver.drainPendingWork();
+
+        assertThat(driver.queryAccount(C).equity())
+                .as("equity in the other market")
+                .isEqualTo(convertToCash(AMPLE_CASH + 1_000));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k13-missing-price-delays-all-stops", message = "position after the stop's price")
+    void missingPriceOfAnotherMarketDelaysNoStop() {
+        executeTrade(1, A, B, 1, 100);
+        executeTrade(2, C, D, 1, 100);
+        placeOrder(B, Side.BUY, 1, 97);
+        placeSellStop(A, 1, 99);
+        driver.advanceTime(7_000);
+        reportPrice(1, 97);
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(A)).as("position after the stop's price").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the stop's price")
+    void stopFiresAtAPriceThatReturnsWithinOneBatch() {
+        executeTrade(A, B, 1, 100);
+        placeOrder(B, Side.BUY, 1, 97);
+        placeSellStop(A, 1, 99);
+        driver.executeInputs(driver.encodeNextRequests(
+                ORACLE,
+                List.of(
+                        Commands.encodePriceReport(Map.of(1, convertToTicks(97))),
+                        Commands.encodePriceReport(Map.of(1, convertToTicks(100))))));
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(A)).as("position after the stop's price").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k25-clock-step-blocks-the-book", message = "lots that traded or rest")
+    void orderTradesOrRestsDuringAnUnconfirmedClockStep() {
+        placeOrder(B, Side.BUY, 1, 100, order -> {
+            order.timeInForce = TimeInForce.GTD;
+            order.expireTimeMs = driver.getTimeMs() + 30_000;
+        });
+        driver.setClockOffsets(0, 60_000);
+        long filledLots = placeOrder(A, Side.SELL, 1, 100).filledLots();
+
+        assertThat(filledLots + driver.queryAccount(A).openOrderCount())
+                .as("lots that traded or rest")
+                .isOne();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k45-trader-blocks-return-to-rules-4", message = "earliest rules version")
+    void leverageSettingOfATraderAllowsAReturnToRulesVersion4() {
+        assertThat(driver.sendCommand(A, Commands.encodeLeverage(1, 5)).code()).isEqualTo(ResultCode.OK);
+
+        assertThat(executor.getMinRulesVersion()).as("earliest rules version").isLessThanOrEqualTo(RulesVersion.V4);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-clients-lead-01-untradable-stop-steers-mark", message = "result of the post-only order")
+    void firedStopThatMayNotTradeRejectsNoPostOnlyOrder() {
+        driver.administerExchange(Commands.encodeIssueKey(MANAGER_KEY, A, OwnerCommands.OWNER_SCOPES));
+        driver.logInKey(MANAGER_KEY, false);
+        placeOrder(A, Side.BUY, 1, 102, order -> {
+            order.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+            order.triggerPriceTicks = convertToTicks(101);
+        });
+        reportPrice(1, 101);
+        assertThat(describeBook()).isEqualTo("1@102 |");
+        assertThat(driver.sendCommand(
+                                MANAGER_KEY,
+                                OwnerCommands.encodeTradingState(RiskLevel.OWNER, A, TradingState.REDUCE_ONLY))
+                        .code())
+                .isEqualTo(ResultCode.OK);
+        driver.drainPendingWork();
+
+        assertThat(placeOrder(B, Side.SELL, 1, 101, order -> order.isPostOnly = true)
+                        .code())
+                .as("result of the post-only order")
+                .isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-clients-lead-20-stale-index-rejects-isolated-order",
+            message = "result of the isolated order")
+    void isolatedOrderRestsAtAStaleIndex() {
+        parameters.indexTimeoutMs = 1_000;
+        applyParameters();
+        assertThat(driver.sendCommand(B, Commands.encodeMarginMode(1, MarginMode.ISOLATED))
+                        .code())
+                .isEqualTo(ResultCode.OK);
+        driver.advanceTimeWithoutOutage(2_000);
+        assertThat(placeOrder(C, Side.BUY, 1, 100).code()).isEqualTo(ResultCode.OK);
+
+        assertThat(placeOrder(B, Side.BUY, 1, 100).code())
+                .as("result of the isolated order")
+                .isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ops-02-return-resets-insurance-cap", message = "insurance cap after the return")
+    void insuranceCapOutlastsTheEarliestPossibleReturn() {
+        driver.administerExchange(Commands.encodeInsuranceCap(/* capPpm= */ 100_000, /* windowMs= */ 86_400_000));
+        executor.setRulesVersion(Math.max(RulesVersion.V4, executor.getMinRulesVersion()));
+        executor.setRulesVersion(RulesVersion.CURRENT);
+
+        assertThat(driver.queryExchange().insuranceCapPpm())
+                .as("insurance cap after the return")
+                .isEqualTo(100_000);
+    }
+}
