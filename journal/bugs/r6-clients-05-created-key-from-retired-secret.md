@@ -1,6 +1,6 @@
 # After a rotation, `POST /lucerna/v1/keys` returns credentials that do not work
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** The gateway derives the secret from the master secret of the session's login, and its own sessions outlast a rotation.
 
-**Not tried yet.** The web API should use the `KeyQuery` only as the permission check, and derive the secret from a master secret that is accepted now.
+**Fix.** The web API uses the `KeyQuery` only as the permission check, and derives the secret from the master secret that authenticated the call.
 
-**Test.** `CreatedKeyTest.acceptsAKeyCreatedInASessionFromBeforeARotation`, which is expected to fail.
+**Cost.** None. A key that is created with the old `apiKey` before `retire` still ends with that secret.
+
+**Test.** `CreatedKeyTest.acceptsAKeyCreatedInASessionFromBeforeARotation`.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,6 +94,15 @@ final class Authenticator {
                 .findFirst()
                 .orElseThrow(() -> new ApiException(ApiException.REFUSED, "This gateway has no valid master secret."));
         return deriveKey(secret, key.keyId()).computeWebKey(key.publicKey().toBytes());
+    }
+
+    /** Returns the derivation of other keys, by id, from the master secret of {@code key}. Any thread may call the result. */
+    IntFunction<ApiKey> createKeyDeriver(ApiKey key) {
+        byte[] masterSecret = masterSecrets.getSecrets().stream()
+                .filter(secret -> isEqual(deriveKey(secret, key.keyId()).secret(), key.secret()))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(ApiException.BAD_API_KEY, "Invalid API-key."));
+        return keyId -> deriveKey(masterSecret, keyId);
     }
 
     /** Listen keys derive from the API key, so they work at every gateway and outlast a restart, but not a restore. */

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
 
@@ -101,6 +102,11 @@ public final class Caller {
     /** Returns the web key of {@code key} if that has signed {@code call}. Any thread may call it. */
     public String issueWebKey(ApiCall call, PublicKeyState key) {
         return authenticator.issueWebKey(call, key);
+    }
+
+    /** Returns the derivation of other keys, by id, from the master secret of the authenticated {@code key}. */
+    public IntFunction<ApiKey> createKeyDeriver(ApiKey key) {
+        return authenticator.createKeyDeriver(key);
     }
 
     /** Checks that the token is authentic. It may have expired, so the connection does not count under its key yet. */

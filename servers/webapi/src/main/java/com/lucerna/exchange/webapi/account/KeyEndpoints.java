@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.account;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.client.Scope;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,7 +40,12 @@ public final class KeyEndpoints {
                                 .put("publicKey", Objects.toString(key.publicKey(), "")))));
     }
 
-    public static CompletableFuture<JsonNode> createKey(WebAccount account, Ticket ticket, Parameters parameters) {
+    /**
+     * The read of the key only checks the permission. Its secret derives from the master secret of the session's login, which
+     * may be retired.
+     */
+    public static CompletableFuture<JsonNode> createKey(
+            WebAccount account, Ticket ticket, Parameters parameters, IntFunction<ApiKey> keyDeriver) {
         parameters.checkNames(Set.of("accountId", "scopes", "publicKey", "nonce", "ownerSignature"));
         VerifyingKey publicKey =
                 parameters.has("publicKey") ? RegistryCalls.getPublicKey(parameters, "publicKey") : null;
@@ -57,13 +64,14 @@ public final class KeyEndpoints {
         return OwnerCalls.executeRequest(account, ticket, parameters, request)
                 .thenCompose(result -> account.session
                         .readCreatedKey((int) result.value())
-                        .handle((key, failure) -> {
+                        .handle((_, failure) -> {
                             if (failure != null) {
                                 throw new ApiException(
                                         ApiException.OUTCOME_UNKNOWN,
                                         "keyId=" + result.value()
                                                 + " was created, but cannot be read; repeat the call.");
                             }
+                            ApiKey key = keyDeriver.apply((int) result.value());
                             ObjectNode reply = Json.createObject().put("keyId", key.keyId());
                             return publicKey == null
                                     ? reply.put("apiKey", key.computeWebKey()).put("secret", key.secret())

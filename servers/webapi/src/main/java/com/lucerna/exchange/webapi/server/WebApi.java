@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.concurrent.EpochClock;
@@ -199,7 +200,10 @@ public final class WebApi {
                                         .put("apiKey", caller.issueWebKey(call, key))
                                         .put("accountId", key.accountId()))));
         addSigned("GET /lucerna/v1/keys", KeyEndpoints::listKeys);
-        addCommand("POST /lucerna/v1/keys", KeyEndpoints::createKey);
+        addCallerCommand("POST /lucerna/v1/keys", (caller, key) -> {
+            IntFunction<ApiKey> keyDeriver = caller.createKeyDeriver(key);
+            return (account, ticket, parameters) -> KeyEndpoints.createKey(account, ticket, parameters, keyDeriver);
+        });
         addCommand("DELETE /lucerna/v1/keys", KeyEndpoints::revokeKey);
         var withdrawals = new WithdrawalEndpoints(quoteAsset);
         addCommand("POST /sapi/v1/capital/withdraw/apply", withdrawals::withdrawCash);
@@ -273,8 +277,13 @@ public final class WebApi {
     }
 
     private void addCommand(String route, CommandEndpoint endpoint) {
+        addCallerCommand(route, (_, _) -> endpoint);
+    }
+
+    private void addCallerCommand(String route, BiFunction<Caller, ApiKey, CommandEndpoint> endpointFactory) {
         routes.put(route, (call, caller) -> {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
+            CommandEndpoint endpoint = endpointFactory.apply(caller, key);
             CallSequencer sequencer = caller.getSequencer(key);
             String symbol = call.parameters().getText("symbol", "");
             var window = ReceiveWindow.fromParameters(call.parameters());

@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.KeyQueryDecoder;
@@ -28,7 +27,6 @@ class CreatedKeyTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-clients-05-created-key-from-retired-secret", message = "status with the created key")
     void acceptsAKeyCreatedInASessionFromBeforeARotation() throws Exception {
         byte[] retiredSecret = new byte[32];
         Arrays.fill(retiredSecret, (byte) 1);
