@@ -7,12 +7,12 @@ This was a documented limit. A model tester wrote its reproduction. The half abo
 **Cause.** Each entry of the idempotency table expired after 10 minutes.
 
 **Fix.** Under rules version 6 the entry of a client transfer id is permanent. Memory is bounded by refusing, never by forgetting: a new id is `LIMIT_EXCEEDED` once its account has 100,000.
-An id that starts with `tmp-` keeps the 10 minutes, and has no such limit. The web API gives that prefix to the ids that it derives from a signature, which expires anyway.
+An id that starts with `tmp-` keeps the 10 minutes, and has no such limit. The ids that the web API derives from a signature are temporary too. Their first form [broke replays across a handoff](r6-ids-01-replay-withdraws-twice-at-handoff.md).
 
 **Rejected.** Forgetting an account's oldest ids would let them execute again. A floor under which all ids are refused works for counters, but not for random ids.
 
 **Cost.** 128 bytes for each id, and at most 2^25 of them. From 2^24 in all, an account's limit is 256, so 168 accounts can lower the limit of all others for good. Those then use `tmp-` ids.
-A program that reused its ids after 10 minutes now gets the first outcome. For up to 5 s after a handoff, gateways can derive different ids from one signature, so a replay of a call without an id can then execute again.
+A program that reused its ids after 10 minutes now gets the first outcome.
 A [return to earlier rules](r6-engine-lead-09-return-forgets-transfer-ids.md) ends the permanence.
 
 **Tests.** `TransferOutcomeTest.onlyATemporaryIdExpires`, `nothingExecutesAgainAcrossHandoffsWithRulesVersion5` and `randomRetriesExpiriesAndHandoffsAgreeWithTheReference`.

@@ -6,6 +6,9 @@ import { waitUntil } from "./deployment.js";
 const SYMBOL = "ETH/USDT:USDT";
 const symbol = "ETHUSDT";
 const hasCode = (code) => (error) => error.message.includes(`"code":${code}`);
+/** An error that CCXT selects by its text has no code, so this reads the code from the last reply of `client`. */
+export const hasClassAndCode = (client, errorClass, code) => (error) =>
+  error instanceof errorClass && JSON.parse(client.last_http_response).code === code;
 
 export class Bots {
   constructor(deployment, oracle, connectClient) {
@@ -71,8 +74,11 @@ export class Bots {
   async checkErrorClasses() {
     const bot = this.freqtrade;
     const placeStop = bot.createOrder(SYMBOL, "stop_market", "sell", 1, undefined, { stopPrice: 101 });
-    await assert.rejects(placeStop, ccxt.OrderImmediatelyFillable);
-    await assert.rejects(bot.createOrder(SYMBOL, "limit", "buy", 100, 100), ccxt.InsufficientFunds);
+    await assert.rejects(placeStop, hasClassAndCode(bot, ccxt.OrderImmediatelyFillable, -2021));
+    await assert.rejects(
+      bot.createOrder(SYMBOL, "limit", "buy", 100, 100),
+      hasClassAndCode(bot, ccxt.InsufficientFunds, -2019),
+    );
   }
 
   /** The loop is as fast as a consumer of watchPositions can be. Each order has five fills, in isolated mode. */
@@ -158,7 +164,10 @@ export class Bots {
     await this.trade(bot, "buy", 1, 100);
     const placeStop = (terms) =>
       bot.createOrder(SYMBOL, "market", "sell", 1, undefined, { ...terms, reduceOnly: true });
-    await assert.rejects(placeStop({ trailingPercent: 5, trailingTriggerPrice: 99 }), ccxt.OrderImmediatelyFillable);
+    await assert.rejects(
+      placeStop({ trailingPercent: 5, trailingTriggerPrice: 99 }),
+      hasClassAndCode(bot, ccxt.OrderImmediatelyFillable, -2021),
+    );
     this.trailingStop = await placeStop({ trailingPercent: 5 });
     assert.deepEqual([this.trailingStop.info.activatePrice, this.trailingStop.triggerPrice], ["100.00", 95]);
     await this.reportPrice(104);

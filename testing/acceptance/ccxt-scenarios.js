@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import ccxt from "ccxt";
-import { Bots } from "./bots.js";
+import { Bots, hasClassAndCode } from "./bots.js";
 import { Deployment, waitUntil } from "./deployment.js";
 import { Firm } from "./firm.js";
 
@@ -237,7 +237,7 @@ test("names each mistake and changes nothing", async () => {
   await assert.rejects(maker.fapiPrivatePostOrder({ ...order, symbol: "NONE" }), hasCode(-1121));
   await assert.rejects(
     taker.fapiPrivatePostOrder({ ...order, quantity: "1000", price: "105" }),
-    ccxt.InsufficientFunds,
+    hasClassAndCode(taker, ccxt.InsufficientFunds, -2019),
   );
   const tradeOnly = await deployment.run("admin", "issue-key", makerAccount.account, "--scopes", "trade");
   const [, web_key, secret] = tradeOnly.match(/web_key=(\S+) secret=(\S+)/);

@@ -14,6 +14,14 @@ public final class Limits {
     /** The outcome of a client transfer id with this prefix is kept for 10 minutes, and that of any other without a time limit. */
     public static final String TEMPORARY_TRANSFER_ID_PREFIX = "tmp-";
 
+    /**
+     * Before 32 lower-case hex digits, which a gateway derives from a signature, this prefix makes the id temporary and is no part
+     * of it. Rules before version 6 reject its space, so they never store the id under a second key.
+     */
+    public static final String DERIVED_TRANSFER_ID_PREFIX = "tmp ";
+
+    public static final int DERIVED_TRANSFER_ID_DIGITS = 32;
+
     public static final int MAX_SHARDS_PER_GATEWAY = 16;
     /** The slots from here to those for market data are the web API's. Its clients retry by client order id. */
     public static final int FIRST_WEB_SLOT = 256;

@@ -91,6 +91,35 @@ final class TransferOutcomeTest extends ScenarioSupport {
         assertThat(sendAll(commands)).containsExactly(Flag.NO, Flag.YES, Flag.NO, Flag.YES, Flag.NO, Flag.YES);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void bothFormsOfADerivedIdHaveOneOutcomeAcrossHandoffs(Kind kind) {
+        EncodedMessage plain = kind.encodeCommand(1, "a".repeat(32));
+        EncodedMessage marked = kind.encodeCommand(1, "tmp " + "a".repeat(32));
+        assertThat(sendAll(List.of(marked, plain, marked))).containsExactly(Flag.NO, Flag.YES, Flag.YES);
+
+        executor.setRulesVersion(RulesVersion.V5);
+        assertThat(sendCommand(marked).code()).isEqualTo(ResultCode.INVALID_PARAMETER);
+        assertThat(sendAll(List.of(plain, kind.encodeCommand(1, "b".repeat(32)))))
+                .containsExactly(Flag.YES, Flag.NO);
+
+        executor.setRulesVersion(RulesVersion.V6);
+        assertThat(sendAll(List.of(marked, kind.encodeCommand(1, "tmp " + "b".repeat(32)))))
+                .containsOnly(Flag.YES);
+    }
+
+    @Test
+    void aMarkedDerivedIdExpiresAndNoOtherIdHasASpace() {
+        List<EncodedMessage> commands = List.of(Kind.WITHDRAWAL.encodeCommand(1, "tmp " + "0".repeat(32)));
+        assertThat(sendAll(commands)).containsExactly(Flag.NO);
+        driver.advanceTimeWithoutOutage(RETENTION_MS);
+        assertThat(sendAll(commands)).containsExactly(Flag.NO);
+        for (String clientId : List.of("tmp a", "tmp " + "g".repeat(32), "abc " + "0".repeat(32))) {
+            assertThat(sendCommand(Kind.WITHDRAWAL.encodeCommand(1, clientId)).code())
+                    .isEqualTo(ResultCode.INVALID_PARAMETER);
+        }
+    }
+
     @Test
     void eachKindOfCommandHasItsOwnIds() {
         for (Kind kind : Kind.values()) {

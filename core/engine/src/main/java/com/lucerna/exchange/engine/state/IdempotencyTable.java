@@ -53,9 +53,13 @@ public final class IdempotencyTable {
 
     /** Snapshots hold the result, so this function is part of the rules. A collision can affect only the sender's own orders. */
     public static long hashRequest(long message, int length) {
-        long hash = length;
+        return mixBytes(length, message, length);
+    }
+
+    public static long mixBytes(long initialHash, long address, int length) {
+        long hash = initialHash;
         for (int offset = 0; offset < length; offset++) {
-            hash = mixTerm(hash, UnsafeApi.getByte(message + offset) & 0xFF);
+            hash = mixTerm(hash, UnsafeApi.getByte(address + offset) & 0xFF);
         }
         return hash;
     }

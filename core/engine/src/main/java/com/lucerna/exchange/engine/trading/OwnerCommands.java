@@ -83,7 +83,7 @@ final class OwnerCommands {
                 case OwnerRequestDecoder.TEMPLATE_ID -> ownerKeys.executeRequest(session, message);
                 case WithdrawOnceDecoder.TEMPLATE_ID -> {
                     WithdrawOnceDecoder command = input.wrapDecoder(new WithdrawOnceDecoder(), message);
-                    checkField(WithdrawOnceDecoder.clientTransferIdId(), input.loadClientOrderId(message) != NO_RECORD);
+                    checkField(WithdrawOnceDecoder.clientTransferIdId(), hasValidTransferId(message));
                     yield outcomes.executeOnce(
                             ownerId,
                             message,
@@ -155,8 +155,7 @@ final class OwnerCommands {
         }
         checkField(TransferDecoder.targetAccountIdId(), command.targetAccountId() != command.sourceAccountId());
         int idLength = command.clientTransferIdLength();
-        checkField(
-                TransferDecoder.clientTransferIdId(), idLength == 0 || input.loadClientOrderId(message) != NO_RECORD);
+        checkField(TransferDecoder.clientTransferIdId(), idLength == 0 || hasValidTransferId(message));
         return outcomes.executeOnce(ownerId, message, () -> {
             if (!ownsAccounts) {
                 return ResultCode.UNKNOWN_ACCOUNT;
@@ -172,11 +171,15 @@ final class OwnerCommands {
         });
     }
 
+    private boolean hasValidTransferId(long message) {
+        return input.loadClientOrderId(message) != NO_RECORD || outcomes.hasDerivedId(message);
+    }
+
     /** A margin adjustment is a transfer within one account, which may be a sub-account. */
     ResultCode adjustMargin(int accountId, long message, MarginCommands marginCommands) {
         AdjustMarginDecoder command = input.wrapDecoder(new AdjustMarginDecoder(), message);
         int idLength = command.clientTransferIdLength();
-        if (idLength > 0 && input.loadClientOrderId(message) == NO_RECORD) {
+        if (idLength > 0 && !hasValidTransferId(message)) {
             result.setInvalidFieldId(AdjustMarginDecoder.clientTransferIdId());
             return ResultCode.INVALID_PARAMETER;
         }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives all attempts of a withdrawal, transfer, margin adjustment or signed request the outcome of the first that executes. */
 final class TransferOutcomes {
+    private static final int DERIVED_PREFIX_LENGTH = Limits.DERIVED_TRANSFER_ID_PREFIX.length();
+
     private final ExchangeState state;
     private final CommandResult result;
 
@@ -27,8 +29,30 @@ final class TransferOutcomes {
 
     /** Runs {@code action} unless the client id that ends {@code message} has an outcome. The id may be empty. */
     ResultCode executeOnce(int accountId, long message, Supplier<ResultCode> action) {
-        long requestHash = IdempotencyTable.hashRequest(message, WireFields.ITEM_LENGTH.get(message));
-        return executeOnce(accountId, message, requestHash, action);
+        int length = WireFields.ITEM_LENGTH.get(message);
+        if (!hasDerivedId(message)) {
+            return executeOnce(accountId, message, IdempotencyTable.hashRequest(message, length), action);
+        }
+        // The result equals the hash of the same message without the prefix.
+        long tail = WireFields.getTail(message);
+        long hash = IdempotencyTable.mixBytes(length - DERIVED_PREFIX_LENGTH, message, (int) (tail - message));
+        hash = IdempotencyTable.mixTerm(hash, Limits.DERIVED_TRANSFER_ID_DIGITS);
+        hash = IdempotencyTable.mixBytes(
+                hash, tail + Byte.BYTES + DERIVED_PREFIX_LENGTH, Limits.DERIVED_TRANSFER_ID_DIGITS);
+        return executeOnce(accountId, message, hash, action);
+    }
+
+    /** Returns whether the client id that ends {@code message} is valid with {@link Limits#DERIVED_TRANSFER_ID_PREFIX}. */
+    boolean hasDerivedId(long message) {
+        long id = WireFields.getTail(message) + Byte.BYTES;
+        int idLength = UnsafeApi.getByte(id - Byte.BYTES) & 0xFF;
+        boolean isDerived = state.getRules().keepsTransferOutcomes()
+                && idLength == DERIVED_PREFIX_LENGTH + Limits.DERIVED_TRANSFER_ID_DIGITS
+                && hasPrefix(id, idLength, Limits.DERIVED_TRANSFER_ID_PREFIX);
+        for (int index = DERIVED_PREFIX_LENGTH; isDerived && index < idLength; index++) {
+            isDerived = "0123456789abcdef".indexOf(UnsafeApi.getByte(id + index)) >= 0;
+        }
+        return isDerived;
     }
 
     /** {@code requestHash} covers the terms that a retry must repeat. */
@@ -39,15 +63,18 @@ final class TransferOutcomes {
         if (idLength == 0) {
             return !keepsOutcomes && state.idempotency.isFull() ? ResultCode.LIMIT_EXCEEDED : action.get();
         }
+        boolean isDerived = hasDerivedId(message);
+        int prefixLength = isDerived ? DERIVED_PREFIX_LENGTH : 0;
         var key = new TransferKey(
                 accountId,
                 keepsOutcomes ? WireFields.TEMPLATE_ID.get(message) : 0,
-                IdempotencyTable.hashRequest(id, idLength));
+                IdempotencyTable.hashRequest(id + prefixLength, idLength - prefixLength));
         ResultCode code = repeatOutcome(key, requestHash);
         if (code != null) {
             return code;
         }
-        boolean isPermanent = keepsOutcomes && !isTemporaryId(id, idLength);
+        boolean isPermanent =
+                keepsOutcomes && !isDerived && !hasPrefix(id, idLength, Limits.TEMPORARY_TRANSFER_ID_PREFIX);
         if (!hasRoom(accountId, isPermanent)) {
             boolean isFinal = isPermanent && state.idempotency.isAtPermanentLimit(accountId);
             return isFinal || !keepsOutcomes ? ResultCode.LIMIT_EXCEEDED : ResultCode.NOT_EXECUTED;
@@ -87,8 +114,7 @@ final class TransferOutcomes {
         return state.idempotency.hasRoomForTransfer(accountId, isPermanent, state.hasMemoryPressure);
     }
 
-    private static boolean isTemporaryId(long id, int idLength) {
-        String prefix = Limits.TEMPORARY_TRANSFER_ID_PREFIX;
+    private static boolean hasPrefix(long id, int idLength, String prefix) {
         for (int index = 0; index < prefix.length(); index++) {
             if (index == idLength || UnsafeApi.getByte(id + index) != prefix.charAt(index)) {
                 return false;

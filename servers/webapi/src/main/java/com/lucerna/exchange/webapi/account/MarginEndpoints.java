@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -40,8 +42,8 @@ public final class MarginEndpoints {
             }
             return executeCommand(
                             account,
-                            ticket,
-                            new Commands().setLeverage(market.getId(), (int) leverage),
+                            () -> submitCommand(
+                                    account, ticket, new Commands().setLeverage(market.getId(), (int) leverage)),
                             market,
                             margin -> brackets.getLeverage(margin.leverage()) == leverage,
                             Map.of(
@@ -58,8 +60,7 @@ public final class MarginEndpoints {
         return catalog.resolveMarket(parameters.getText("symbol"))
                 .thenCompose(market -> executeCommand(
                         account,
-                        ticket,
-                        new Commands().setMarginMode(market.getId(), mode),
+                        () -> submitCommand(account, ticket, new Commands().setMarginMode(market.getId(), mode)),
                         market,
                         margin -> margin.mode() == mode,
                         Map.of()))
@@ -74,12 +75,19 @@ public final class MarginEndpoints {
             throw new ApiException(
                     ApiException.BAD_PARAMETER, "amount=" + parameters.getText("amount") + " is not positive.");
         }
-        CompletableFuture<String> idLookup = OwnerCalls.getClientId(account, parameters, "clientTranId");
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> idLookup.thenCompose(clientId -> executeCommand(
+                .thenCompose(market -> executeCommand(
                         account,
-                        ticket,
-                        new Commands().adjustMargin(market.getId(), isAddition ? amount : -amount, clientId),
+                        () -> OwnerCalls.submitTransfer(
+                                account,
+                                parameters,
+                                "clientTranId",
+                                clientId -> submitCommand(
+                                        account,
+                                        ticket,
+                                        new Commands()
+                                                .adjustMargin(
+                                                        market.getId(), isAddition ? amount : -amount, clientId))),
                         market,
                         _ -> false,
                         Map.of(
@@ -90,7 +98,7 @@ public final class MarginEndpoints {
                                 ResultCode.INSUFFICIENT_FUNDS,
                                 isAddition
                                         ? ApiException.INSUFFICIENT_CROSS_BALANCE
-                                        : ApiException.INSUFFICIENT_ISOLATED_BALANCE))))
+                                        : ApiException.INSUFFICIENT_ISOLATED_BALANCE)))
                 .thenApply(_ -> createSuccessReply()
                         .put("amount", Decimals.toCashAmount(amount))
                         .put("type", isAddition ? 1 : 2));
@@ -108,17 +116,21 @@ public final class MarginEndpoints {
                 })));
     }
 
+    private static CompletableFuture<CommandResult> submitCommand(WebAccount account, Ticket ticket, Commands command) {
+        return ticket.submitInOrder(() -> account.matchingCommands.submitCommand(command));
+    }
+
     /** A command that selects the setting in force also succeeds under earlier rules, which have only the default, and for a read-only key. */
     private static CompletableFuture<Boolean> executeCommand(
             WebAccount account,
-            Ticket ticket,
-            Commands command,
+            Supplier<CompletableFuture<CommandResult>> submitter,
             Market market,
             Predicate<AccountState.Margin> selectsSetting,
             Map<ResultCode, Integer> errorCodes) {
         return account.session.readStatistics().thenCompose(exchange -> {
             if (exchange.rulesVersion() >= MIN_RULES_VERSION) {
-                return ticket.submitInOrder(() -> account.matchingCommands.submitCommand(command))
+                return submitter
+                        .get()
                         .thenCompose(result -> result.code() == ResultCode.NOT_PERMITTED
                                 ? account.session
                                         .readAccount()

@@ -11,10 +11,10 @@ import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Sends the commands that move cash or change keys. An owner key signs these itself, and the gateway only forwards the signature. */
 final class OwnerCalls {
-    private static final int DERIVED_ID_BYTES = 16;
     private static final int PERMANENT_ID_RULES_VERSION = 6;
 
     private OwnerCalls() {}
@@ -24,16 +24,28 @@ final class OwnerCalls {
     }
 
     /**
-     * Without a client id, the signature serves as one, so that a replayed call moves nothing. A signature expires, so that id is
-     * temporary. Under earlier rules it must equal the one that an earlier release's gateway derives.
+     * Calls {@code submitter} with the client id in the parameter {@code name}. Without one, the signature
+     * serves as the id, so that a replayed call moves nothing. A signature expires, so a prefix makes that id temporary. Earlier
+     * rules, which may have returned since the lookup, reject the prefix, and get the id that an earlier release's gateway derives.
      */
-    static CompletableFuture<String> getClientId(WebAccount account, Parameters parameters, String name) {
+    static CompletableFuture<CommandResult> submitTransfer(
+            WebAccount account,
+            Parameters parameters,
+            String name,
+            Function<String, CompletableFuture<CommandResult>> submitter) {
         if (parameters.has(name)) {
-            return CompletableFuture.completedFuture(parameters.getText(name));
+            return submitter.apply(parameters.getText(name));
         }
-        String derivedId = HexFormat.of().formatHex(parameters.getSignature("signature"), 0, DERIVED_ID_BYTES);
+        String derivedId = HexFormat.of()
+                .formatHex(parameters.getSignature("signature"), 0, Limits.DERIVED_TRANSFER_ID_DIGITS / 2);
         return hasPermanentIds(account)
-                .thenApply(isPermanent -> isPermanent ? Limits.TEMPORARY_TRANSFER_ID_PREFIX + derivedId : derivedId);
+                .thenCompose(isPermanent -> isPermanent
+                        ? submitter
+                                .apply(Limits.DERIVED_TRANSFER_ID_PREFIX + derivedId)
+                                .thenCompose(result -> result.code() == ResultCode.INVALID_PARAMETER
+                                        ? submitter.apply(derivedId)
+                                        : CompletableFuture.completedFuture(result))
+                        : submitter.apply(derivedId));
     }
 
     private static CompletableFuture<Boolean> hasPermanentIds(WebAccount account) {
@@ -50,17 +62,27 @@ final class OwnerCalls {
         long nonce = parameters.getLong("nonce");
         var signature = new Ed25519Signature(parameters.getSignature("ownerSignature"));
         return account.getPublicKey().thenCompose(key -> {
-            Commands command =
-                    request.encodeCommand(key.exchangeId(), key.keyId(), key.publicKey(), nonce, _ -> signature);
-            return submitCommand(account, ticket, command).thenApply(result -> {
-                if (result.code() == ResultCode.MALFORMED
-                        && !request.clientTransferId().isEmpty()) {
-                    throw new ApiException(
-                            ApiException.UNREAD_PARAMETER, "clientTranId with an owner key needs rules version 6.");
-                }
-                return checkResult(result);
-            });
+            Function<OwnerRequest, CompletableFuture<CommandResult>> submitter = attempt -> submitCommand(
+                    account,
+                    ticket,
+                    attempt.encodeCommand(key.exchangeId(), key.keyId(), key.publicKey(), nonce, _ -> signature));
+            // Rules before version 6 reject the id, which is not signed. Without it, the nonce identifies a repeat.
+            return submitter
+                    .apply(request)
+                    .thenCompose(result -> result.code() == ResultCode.MALFORMED
+                                    && !request.clientTransferId().isEmpty()
+                            ? submitter.apply(OwnerRequest.transferCash(
+                                    request.accountId(), request.targetId(), request.amount()))
+                            : CompletableFuture.completedFuture(result))
+                    .thenApply(OwnerCalls::checkResult);
         });
+    }
+
+    static CompletableFuture<CommandResult> executeTransfer(
+            WebAccount account, Ticket ticket, Parameters parameters, String name, Function<String, Commands> encoder) {
+        return submitTransfer(
+                        account, parameters, name, clientId -> submitCommand(account, ticket, encoder.apply(clientId)))
+                .thenApply(OwnerCalls::checkResult);
     }
 
     static CompletableFuture<CommandResult> executeCommand(WebAccount account, Ticket ticket, Commands command) {

@@ -112,11 +112,12 @@ public final class SubAccountEndpoints {
                                     parameters,
                                     OwnerRequest.transferCash(
                                             sourceId, targetId, amount, parameters.getText("clientTranId", "")))
-                            : OwnerCalls.getClientId(account, parameters, "clientTranId")
-                                    .thenCompose(clientId -> OwnerCalls.executeCommand(
-                                            account,
-                                            ticket,
-                                            new Commands().transferCash(sourceId, targetId, amount, clientId)));
+                            : OwnerCalls.executeTransfer(
+                                    account,
+                                    ticket,
+                                    parameters,
+                                    "clientTranId",
+                                    clientId -> new Commands().transferCash(sourceId, targetId, amount, clientId));
                 });
     }
 

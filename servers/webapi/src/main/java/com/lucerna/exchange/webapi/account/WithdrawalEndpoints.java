@@ -40,9 +40,12 @@ public record WithdrawalEndpoints(String quoteAsset) {
                     }
                     return hasOwnerKey
                             ? OwnerCalls.executeRequest(account, ticket, parameters, OwnerRequest.withdrawCash(amount))
-                            : OwnerCalls.getClientId(account, parameters, "withdrawOrderId")
-                                    .thenCompose(clientId -> OwnerCalls.executeCommand(
-                                            account, ticket, new Commands().withdrawOnce(amount, clientId)));
+                            : OwnerCalls.executeTransfer(
+                                    account,
+                                    ticket,
+                                    parameters,
+                                    "withdrawOrderId",
+                                    clientId -> new Commands().withdrawOnce(amount, clientId));
                 })
                 .thenApply(result -> Json.createObject().put("id", Long.toString(result.value())));
     }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.account;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.webapi.call.Json;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,6 +61,24 @@ class AccountUpdatesTest {
         tasks.remove().run();
 
         assertThat(events).containsExactly("ORDER [1] 0.000001", "DEPOSIT [] 0.000009");
+    }
+
+    /** No task runs between these events, so a client can get them in one socket read. */
+    @Test
+    @ExpectedFailure(bug = "r6-ids-05-watched-position-survives-liquidation", message = "first event of the last read")
+    void startsTheLastReadOfALiquidationWithTheClosedPosition() {
+        for (long size : new long[] {4, 0}) {
+            addPosition(1, "ORDER", size);
+            updates.publishBalance(new AccountUpdates.Balance("INSURANCE_CLEAR", 0, 0, 1, 0));
+        }
+        List<String> lastRead = List.copyOf(events);
+        while (!tasks.isEmpty()) {
+            events.clear();
+            tasks.remove().run();
+            lastRead = events.isEmpty() ? lastRead : List.copyOf(events);
+        }
+
+        assertThat(lastRead.getFirst()).as("first event of the last read").contains("[0]");
     }
 
     /** {@code value} is both the position's size and the cash. */

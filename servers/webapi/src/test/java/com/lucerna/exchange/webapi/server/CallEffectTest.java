@@ -303,6 +303,20 @@ class CallEffectTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "r6-ids-04-resent-cancel-gets-timestamp-error", message = "reply after the receive window")
+    void answersACancelThatIsResentAfterItsReceiveWindowWithItsFirstSuccess() throws IOException {
+        orders.addOrder(1, "a", 5, 0);
+        String request = fixture.signRequest("DELETE", "v1/order", "orderId=1");
+        assertThat(connection.call(request).status()).isEqualTo(200);
+        long resendTimeMs = fixture.nowMs + 5_100;
+        fixture.nowMs = resendTimeMs;
+
+        assertThat(connection.call(request).status())
+                .as("reply after the receive window")
+                .isEqualTo(200);
+    }
+
+    @Test
     @ExpectedFailure(bug = "r6-clients-lead-19-pipelined-read-sees-later-cancel", message = "status before the cancel")
     void readsNoEffectOfALaterCall() throws IOException {
         fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);

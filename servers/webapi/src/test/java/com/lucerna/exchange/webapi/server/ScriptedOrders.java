@@ -25,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -122,7 +123,23 @@ final class ScriptedOrders {
                     changeOrder(amend.orderId(), clientOrderId, "amend", OrderStatus.OPEN, result);
                 }
             }
-            case OwnerRequestDecoder.TEMPLATE_ID -> result.value(CREATED_KEY_ID);
+            case OwnerRequestDecoder.TEMPLATE_ID -> {
+                if (rulesVersion < 6
+                        && wrapDecoder(new OwnerRequestDecoder(), frame, offset).clientTransferIdLength() > 0) {
+                    result.code(ResultCode.MALFORMED);
+                } else {
+                    result.value(CREATED_KEY_ID);
+                }
+            }
+            case WithdrawOnceDecoder.TEMPLATE_ID -> {
+                String clientId =
+                        wrapDecoder(new WithdrawOnceDecoder(), frame, offset).clientTransferId();
+                if (rulesVersion < 6 && clientId.contains(" ")) {
+                    result.code(ResultCode.INVALID_PARAMETER);
+                } else {
+                    effects.add("withdraw " + clientId);
+                }
+            }
             default -> effects.add("cancel all");
         }
     }

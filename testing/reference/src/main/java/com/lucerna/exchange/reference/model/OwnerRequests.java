@@ -151,7 +151,7 @@ final class OwnerRequests {
         byte[] idBytes = new byte[command.clientTransferIdLength()];
         command.getClientTransferId(idBytes, 0, idBytes.length);
         var clientId = new String(idBytes, StandardCharsets.ISO_8859_1);
-        checkField(TransferDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
+        checkField(TransferDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}") || isDerivedId(clientId));
         return executeOnce(owner, clientId, message, () -> transferCash(owner, sourceId, targetId, command.amount()));
     }
 
@@ -166,21 +166,28 @@ final class OwnerRequests {
     Outcome withdrawOnce(ExchangeState.Key sender, WithdrawOnceDecoder command, EncodedMessage message) {
         require(ScopesDecoder.withdraw(sender.scopes()), ResultCode.NOT_PERMITTED);
         String clientId = command.clientTransferId();
-        checkField(WithdrawOnceDecoder.clientTransferIdId(), clientId.matches("[!-~]{1,36}"));
+        checkField(WithdrawOnceDecoder.clientTransferIdId(), clientId.matches("[!-~]{1,36}") || isDerivedId(clientId));
         return executeOnce(
                 sender.account(), clientId, message, () -> ledger.withdrawCash(sender.account(), command.amount()));
     }
 
     Outcome adjustMargin(Account holder, AdjustMarginDecoder command, EncodedMessage message, Margins margins) {
         String clientId = command.clientTransferId();
-        checkField(AdjustMarginDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}"));
+        checkField(AdjustMarginDecoder.clientTransferIdId(), clientId.matches("[!-~]{0,36}") || isDerivedId(clientId));
         return executeOnce(
                 holder, clientId, message, () -> margins.adjustMargin(holder, command.marketId(), command.amount()));
     }
 
     private Outcome executeOnce(Account owner, String clientId, EncodedMessage message, Supplier<Outcome> action) {
         String namespace = Integer.toString(Messages.getTemplateId(message.getBuffer(), 0));
-        return executeOnce(owner, namespace, clientId, IdempotencyEntries.formatRequest(message), action);
+        String request = IdempotencyEntries.formatRequest(message);
+        // The key has the id, so the terms omit it and its length.
+        String terms = request.substring(0, request.length() - 2 * (1 + clientId.length()));
+        return executeOnce(owner, namespace, clientId, terms, action);
+    }
+
+    private boolean isDerivedId(String clientId) {
+        return state.hasRules(RulesVersion.V6) && clientId.matches("tmp [0-9a-f]{32}");
     }
 
     Outcome executeOnce(Account owner, String namespace, String clientId, String request, Supplier<Outcome> action) {
@@ -189,8 +196,9 @@ final class OwnerRequests {
             require(keepsOutcomes || !idempotency.isFull(), ResultCode.LIMIT_EXCEEDED);
             return action.get();
         }
-        var key = new IdempotencyEntries.TransferKey(owner.id, keepsOutcomes ? namespace : "", clientId);
-        boolean isPermanent = keepsOutcomes && !clientId.startsWith("tmp-");
+        var key = new IdempotencyEntries.TransferKey(
+                owner.id, keepsOutcomes ? namespace : "", isDerivedId(clientId) ? clientId.substring(4) : clientId);
+        boolean isPermanent = keepsOutcomes && !clientId.startsWith("tmp-") && !isDerivedId(clientId);
         return idempotency.findTransfer(key, request).orElseGet(() -> {
             require(!isPermanent || !idempotency.isAtPermanentLimit(owner), ResultCode.LIMIT_EXCEEDED);
             require(
