@@ -19,11 +19,21 @@ final class Ed25519Provider {
     // DER headers from RFC 8410; the 32 raw bytes follow.
     private static final byte[] PUBLIC_KEY_HEADER = HexFormat.of().parseHex("302a300506032b6570032100");
     private static final byte[] PRIVATE_KEY_HEADER = HexFormat.of().parseHex("302e020100300506032b657004220420");
-    private static final Provider PROVIDER = AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null
-            ? AmazonCorrettoCryptoProvider.INSTANCE
-            : Security.getProvider("SunEC");
+    private static final Provider PROVIDER = selectProvider();
 
     private Ed25519Provider() {}
+
+    private static Provider selectProvider() {
+        Throwable loadingError = AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError();
+        if (loadingError == null) {
+            return AmazonCorrettoCryptoProvider.INSTANCE;
+        }
+        System.getLogger(Ed25519Provider.class.getName())
+                .log(
+                        System.Logger.Level.WARNING,
+                        "Ed25519 uses the slower provider=SunEC, because Corretto did not load: " + loadingError);
+        return Security.getProvider("SunEC");
+    }
 
     static Signature createSignature() throws GeneralSecurityException {
         return Signature.getInstance(ALGORITHM, PROVIDER);

@@ -64,6 +64,10 @@ public final class ManifestFile {
     }
 
     private static DeploymentManifest parseManifest(Path file, String text, String adminPublicKey) {
+        if (text.contains("\r\n")) {
+            throw new UserInputException(
+                    file + " has CRLF line endings, which invalidate its signature; convert them to LF");
+        }
         Matcher parts = SIGNED_TEXT.matcher(text);
         if (!parts.matches() || !verifySignature(adminPublicKey, parts.group(2), parts.group(1))) {
             throw new UserInputException(

@@ -75,7 +75,8 @@ final class MarketWatcher implements SessionListener {
 
     MarketReport readMarkets() {
         if (client == null) {
-            client = MarketReport.connectObserver(deployment, this, CALL_TIMEOUT);
+            // The gateways can have changed since the last connection.
+            client = MarketReport.connectObserver(Deployment.load(deployment.directory()), this, CALL_TIMEOUT);
         }
         watchedMarkets.values().removeIf(market -> System.nanoTime() - market.lastRequestNs > IDLE_TIMEOUT_NS);
         try {

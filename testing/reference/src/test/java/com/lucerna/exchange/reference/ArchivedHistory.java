@@ -256,14 +256,19 @@ final class ArchivedHistory implements AutoCloseable {
 
     /** Inserts the missing entries after {@code afterPosition} through {@code lastPosition}, and indexes them. */
     void fillHole(int afterPosition, int lastPosition) throws IOException {
+        insertEntries(afterPosition, lastPosition);
+        indexer.doWork();
+        waitUntilIndexed();
+    }
+
+    /** Like {@link #fillHole}, without running the indexer. */
+    void insertEntries(int afterPosition, int lastPosition) throws IOException {
         var holeWriter = new HoleWriter(log);
         for (LogEntry entry : entries.subList(afterPosition, lastPosition)) {
             holeWriter.appendEntry(entry);
         }
         holeWriter.commitEntries();
         log.setSearchedPosition(log.getLastPosition());
-        indexer.doWork();
-        waitUntilIndexed();
     }
 
     /** Lets the indexer repeat a failed attempt at once. */

@@ -44,7 +44,7 @@ final class FatalInputRunbookTest extends RunbookFixture {
             CompletableFuture<CommandResult> looping = submitFatalRequest(trader);
             Path hiddenLog = hideLog(1);
             Path otherHiddenLog = hideLog(2);
-            assertThat(runCommand(build, 0))
+            assertThat(runCommand(build, 1))
                     .contains("stalled", "SetDeadManSwitch", sender, "A majority has not signed")
                     .doesNotContain("has rejected");
             Files.createFile(buildDirectory.resolve("throw"));
@@ -104,7 +104,7 @@ final class FatalInputRunbookTest extends RunbookFixture {
             Path collectedDirectory = Files.createDirectory(directory.resolve("collected"));
             for (int operatorId = 0; operatorId < 2; operatorId++) {
                 restoreLog(operatorId, hiddenLogs.get(operatorId));
-                assertThat(runCommand(build, 0)).contains("A majority has not signed");
+                assertThat(runCommand(build, 1)).contains("A majority has not signed");
                 hideLog(operatorId);
                 try (Stream<Path> files = Files.list(signatureDirectory)) {
                     for (Path file : files.toList()) {

@@ -71,9 +71,8 @@ public final class RejectInputCommand implements Subcommand, Runnable {
         if (!signatures.isCertified(rejection)) {
             signRejection(cluster, operators, rejection, signatures);
             if (!signatures.isCertified(rejection)) {
-                System.out.println("A majority has not signed yet. Copy the other operators' files into "
+                throw new UserInputException("A majority has not signed yet. Copy the other operators' files into "
                         + signatures.getDirectory() + ", and repeat this command.");
-                return;
             }
         }
         editEntries(cluster, operators, rejection, (operator, entry) -> {

@@ -150,7 +150,7 @@ public final class Upgrade {
     }
 
     /** Spreads the operators evenly over the sites on this machine, if there are any. */
-    private List<String> listLocalHosts(int operatorCount) {
+    List<String> listLocalHosts(int operatorCount) {
         SiteLayout layout = deployment.loadManifest().getSiteLayout();
         List<String> hosts = layout.chooseHosts(
                 layout.hosts().stream().map(SiteLayout.HostSite::host).toList(), operatorCount);

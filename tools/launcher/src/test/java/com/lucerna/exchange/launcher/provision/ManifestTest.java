@@ -77,6 +77,13 @@ class ManifestTest {
     }
 
     @Test
+    void namesCrlfLineEndingsAsTheCauseOfAnInvalidSignature() throws IOException {
+        Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
+
+        assertThatThrownBy(() -> Deployment.load(deployment.directory())).hasMessageContaining("CRLF line endings");
+    }
+
+    @Test
     void revocationNeedsOnlyTheManifest() throws IOException {
         String oldAuthority = Files.readString(deployment.getAuthorityCertificateFile());
         X509Certificate certificate = readCertificate();

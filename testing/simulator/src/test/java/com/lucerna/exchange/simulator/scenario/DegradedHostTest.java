@@ -1,0 +1,95 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
+import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
+import com.lucerna.exchange.simulator.cluster.PlantedBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of availability (P8, P9) on hosts that lack bandwidth or CPU time. */
+class DegradedHostTest {
+    private static final int SEED_COUNT = 60;
+
+    @Test
+    @ExpectedFailure(bug = "r6-k48-slow-leader", message = "refusals with a capped leader")
+    void cappedLeaderCausesNoRefusalWithAnySeed() {
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            assertNoRefusalWithCappedLeader(seed);
+        }
+    }
+
+    private static void assertNoRefusalWithCappedLeader(long seed) {
+        RunResult result = Simulation.runScript(
+                seed, createShape(2_000, 16 << 20), RulesVersion.CURRENT, PlantedBug.NONE, null, simulation -> {
+                    simulation.workload.setTrading(true);
+                    simulation.waitUntilHealthy();
+                    simulation.runForMs(1_500);
+                    Runnable repair = getLeader(simulation).capLink(9_000);
+
+                    simulation.runForMs(3_000);
+
+                    assertThat(simulation.workload.listRefusalReasons())
+                            .as("refusals with a capped leader and seed=%d", seed)
+                            .isEmpty();
+                    repair.run();
+                });
+        assertThat(result.violations()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k48-slow-leader", message = "the gap of a failover after a long silence")
+    void failoverAfterALongSilenceTakesAtMost300Ms() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            // Each pause is below the timeout that the previous one has raised, so the leader stays.
+            for (long pauseMs : List.of(70L, 95L, 130L, 175L, 230L, 300L)) {
+                Runnable resume = getLeader(simulation).pause();
+                simulation.runForMs(pauseMs);
+                resume.run();
+                simulation.runForMs(30);
+            }
+            AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
+            gaps.restartMeasurement();
+            Runnable restart = getLeader(simulation).cutPower();
+
+            simulation.runForMs(2_000);
+
+            assertThat(gaps.getMaxGapMs())
+                    .as("the gap of a failover after a long silence")
+                    .isLessThanOrEqualTo(300);
+            restart.run();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k36-handoff-aborts-on-busy-cpus", message = "the handoff commits on starved CPUs")
+    void handoffCommitsWhileOperatorsWaitForACpu() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            Runnable repairBlue = injectOnAll(simulation, operator -> operator.starveCpus(200));
+            Runnable repairGreen = FaultInjector.combineActions(upgrade.green.getOperators().stream()
+                    .map(operator -> operator.starveCpus(200))
+                    .toList());
+
+            upgrade.announce();
+
+            assertThat(upgrade.waitForOutcome())
+                    .as("the handoff commits on starved CPUs")
+                    .isTrue();
+            repairBlue.run();
+            repairGreen.run();
+            upgrade.finish(true);
+        });
+    }
+}
