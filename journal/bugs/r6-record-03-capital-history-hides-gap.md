@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** They read newest first, and such a read ended at the last gap, as if the call had named no period.
 
-**Fix.** With a `startTime`, or a withdrawal history's `endTime`, a list that a gap cuts short is -1127.
+**Fix.** With a `startTime`, a list that a gap cuts short is -1127.
 
-**Cost.** Such a withdrawal history needs an archive without a gap from its start to the present. A call without a period still returns the rows since the last gap, as all lists do.
+**Cost.** A withdrawal history reads back from the present, so it cannot list a period before the last gap. The first fix also [refused every `endTime`](r6-late-02-retention-refuses-withdrawal-history.md) under a retention. A call without a period still returns the rows since the last gap, as all lists do.
 
 **Test.** `HistoryCallTest.refusesACapitalHistoryThatAGapCutsShort`.

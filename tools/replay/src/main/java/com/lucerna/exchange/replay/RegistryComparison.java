@@ -76,9 +76,8 @@ final class RegistryComparison {
                     "--history-id " + requestedId + " must be above the present history_id=" + current.historyId()
                             + ", so that clients learn of the loss; pass the same higher id on every host");
         }
-        boolean isOfCurrentHistory = location.findHistoryId()
-                .map(id -> id >= current.historyId())
-                .orElse(source.state().getTimeMs() >= current.restoredAtMs());
+        boolean isOfCurrentHistory =
+                inferHistoryId(location, source.state().getTimeMs(), current) >= current.historyId();
         // A derived history id is the time at which the source of its restore ends.
         boolean hasCheckpoint =
                 source.verifiedEpoch() >= latestEpoch || source.state().getTimeMs() == current.historyId();
@@ -93,6 +92,15 @@ final class RegistryComparison {
                                         + (current.historyId() + 1)
                                 : ", and starts after the registered checkpoint of epoch=" + latestEpoch
                                         + ", so it may not contain the withdrawals that were paid against it; use a later source"));
+    }
+
+    /**
+     * Returns the history id that {@code location} records. Without one, as for an archive, returns the id of {@code current}, or
+     * the highest possible earlier id if {@code endTimeMs} precedes the last restore.
+     */
+    static long inferHistoryId(DataLocation location, long endTimeMs, ExchangeHistory current) {
+        return location.findHistoryId()
+                .orElse(endTimeMs >= current.restoredAtMs() ? current.historyId() : current.historyId() - 1);
     }
 
     /** Throws if the registry would refuse every checkpoint of the cluster that is active in {@code lastState}. */

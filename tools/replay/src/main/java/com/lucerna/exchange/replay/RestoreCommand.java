@@ -198,7 +198,7 @@ public final class RestoreCommand extends OfflineCommand {
                                 report.maxKeyId()),
                         listKeyRanges(
                                 previous,
-                                location.findHistoryId().orElse(previous.historyId()),
+                                RegistryComparison.inferHistoryId(location, state.getTimeMs(), previous),
                                 newId,
                                 hasEngineRange,
                                 report.maxEngineKeyId()))

@@ -138,6 +138,21 @@ class RestoreTest {
                 .containsExactly(0L, 0L, 0L, 9L, 9L, 0L);
     }
 
+    /** The source has no history id, like the files built from an archive. The last restore, at time 0, started history 7. */
+    @ParameterizedTest(name = "endTimeMs={0}")
+    @CsvSource({"-1, 0", "0, 7"})
+    void keepsTheSecretsOfASourceWithoutAHistoryId(long endTimeMs, long expectedHistoryId) {
+        int keyId = Limits.FIRST_ENGINE_ID + 1;
+        ExchangeHistory first = saveKeyRanges(ExchangeHistory.ORIGINAL, 0, 7, keyId - 1);
+        DataLocation location = DataLocation.locateBackup(directory.resolve("backup"), 1);
+
+        ExchangeHistory second =
+                saveKeyRanges(first, RegistryComparison.inferHistoryId(location, endTimeMs, first), 8, keyId);
+
+        assertThat(second.getKeyHistoryId(keyId)).isEqualTo(expectedHistoryId);
+        assertThat(second.getKeyHistoryId(keyId + 1)).isEqualTo(8);
+    }
+
     private ExchangeHistory saveKeyRanges(
             ExchangeHistory previous, long sourceHistoryId, long historyId, int maxEngineKeyId) {
         new ExchangeHistory(

@@ -47,7 +47,7 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
                         parameters.getLong("endTime", Long.MAX_VALUE),
                         _ -> true,
                         limit,
-                        parameters.has("startTime"))
+                        _ -> !parameters.has("startTime"))
                 .thenCombine(
                         account.session.getFirstLogin(),
                         (entries, accountId) -> Json.writeArray(entries.stream()
@@ -72,7 +72,7 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
                                 Long.MAX_VALUE,
                                 entry -> entry.sequence() <= state.sequence(),
                                 readCount,
-                                parameters.has("startTime") || parameters.has("endTime"))
+                                entries -> isSufficientAfterGap(entries, parameters, limit))
                         .thenCompose(entries -> registry.startRead(client -> {
                             var settlement = new Settlement(
                                     client.getWallet(state.accountId()).paidTotal(),
@@ -86,6 +86,15 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
                             }
                             return Json.writeArray(rows.stream().limit(limit));
                         }))));
+    }
+
+    /** Returns whether {@code entries}, the withdrawals since the archive's last gap, answer the call. */
+    private static boolean isSufficientAfterGap(List<LedgerEntry> entries, Parameters parameters, int limit) {
+        long endTimeMs = parameters.getLong("endTime", Long.MAX_VALUE);
+        long rowCount =
+                entries.stream().filter(entry -> entry.timeMs() <= endTimeMs).count();
+        // The status filter runs later, and may drop any number of rows.
+        return parameters.has("startTime") ? rowCount >= limit && !parameters.has("status") : rowCount > 0;
     }
 
     private List<JsonNode> selectWithdrawals(
@@ -119,12 +128,12 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
             long endTimeMs,
             Predicate<LedgerEntry> filter,
             int limit,
-            boolean refusesGaps) {
+            Predicate<List<LedgerEntry>> isSufficient) {
         var window =
                 new HistoryWindow<>(account.session, LedgerEntry::timeMs, filter, 0, limit, /* isFromStart= */ false);
         HistoryQuery<LedgerEntry> query =
                 HistoryQuery.LEDGER.withLedgerKinds(Set.of(kind)).withPeriod(startTimeMs, endTimeMs);
-        return (refusesGaps ? window.readCompleteRows(query) : window.readRows(query)).thenApply(List::reversed);
+        return window.readCompleteRows(query, isSufficient).thenApply(List::reversed);
     }
 
     private ObjectNode formatEntry(LedgerEntry entry, long id, int accountId) {

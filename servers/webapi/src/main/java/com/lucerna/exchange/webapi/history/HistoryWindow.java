@@ -159,10 +159,10 @@ public final class HistoryWindow<T> {
         return readPages((isFromStart ? query : query.withNewestFirst()), 1).thenApply(_ -> selectRows());
     }
 
-    /** As {@link #readRows}, but fails if a gap leaves fewer than {@code limit} rows. */
-    CompletableFuture<List<T>> readCompleteRows(HistoryQuery<T> query) {
+    /** As {@link #readRows}, but fails if a gap leaves fewer than {@code limit} rows and {@code isSufficient} rejects them. */
+    CompletableFuture<List<T>> readCompleteRows(HistoryQuery<T> query, Predicate<List<T>> isSufficient) {
         return readRows(query).thenApply(selectedRows -> {
-            if (!gaps.isEmpty() && selectedRows.size() < limit) {
+            if (!gaps.isEmpty() && selectedRows.size() < limit && !isSufficient.test(selectedRows)) {
                 throw createGapError(gaps.getLast());
             }
             return selectedRows;

@@ -23,11 +23,13 @@ import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TradeEventEncoder;
+import com.lucerna.exchange.settlement.Wallet;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -267,6 +269,32 @@ class HistoryCallTest {
 
         assertThat(connection.call(request.replace("/fapi/", "/sapi/")).getCode())
                 .isEqualTo(expectedCode);
+    }
+
+    /** A retention is a gap from time 0. The withdrawals after it have the times 30 and 40. */
+    @ParameterizedTest
+    @CsvSource({
+        "endTime=50, 0, 2",
+        "endTime=35, 0, 1",
+        "endTime=50&limit=1, 0, 1",
+        "startTime=1&endTime=35&limit=1, 0, 1",
+        "startTime=1&endTime=35&limit=2, -1127, 0",
+        "startTime=1&status=4&limit=1, -1127, 0",
+        "endTime=28, -1127, 0"
+    })
+    void listsTheWithdrawalsSinceTheRetention(String parameters, int expectedCode, int expectedRowCount)
+            throws IOException {
+        fixture.registryResultsByMethod.put("getWallet", new Wallet(0, 0, 0));
+        fixture.registryResultsByMethod.put("findWithdrawalProof", Optional.empty());
+        setArchive(
+                _ -> new Selection(List.of(30L, 40L), List.of(new HistoryPage.Gap(0, 25)), Integer.MAX_VALUE),
+                (rowId, writer) -> encodeFee(0, rowId, writer));
+
+        String request = fixture.signRequest("GET", "v1/capital/withdraw/history", parameters);
+        TestConnection.Response response = connection.call(request.replace("/fapi/", "/sapi/"));
+
+        assertThat(response.getCode()).isEqualTo(expectedCode);
+        assertThat(response.body().findValuesAsString("applyTime")).hasSize(expectedRowCount);
     }
 
     @Test

@@ -40,7 +40,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -58,9 +60,16 @@ final class WebFixture implements AutoCloseable {
     /** The terms of a buy order that {@link ScriptedOrders} can hold, up to its client order id. */
     static final String ORDER = "symbol=M1&side=BUY&type=LIMIT&quantity=1&price=5&newClientOrderId=";
 
-    private static final Registry ABSENT_REGISTRY = (Registry)
-            Proxy.newProxyInstance(Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, (_, _, _) -> {
-                throw new RegistryUnavailableException("the fixture has no registry");
+    /** The registry's results. A method without an entry fails as unavailable. */
+    final Map<String, Object> registryResultsByMethod = new ConcurrentHashMap<>();
+
+    private final Registry registry = (Registry)
+            Proxy.newProxyInstance(Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, (_, method, _) -> {
+                Object result = registryResultsByMethod.get(method.getName());
+                if (result == null) {
+                    throw new RegistryUnavailableException("the fixture has no registry");
+                }
+                return result;
             });
 
     private final ScheduledExecutorService shardThread = Executors.newSingleThreadScheduledExecutor();
@@ -135,8 +144,8 @@ final class WebFixture implements AutoCloseable {
                             publicData,
                             accounts,
                             new ExchangeInfo("USDT", 50, 1_000),
-                            ABSENT_REGISTRY,
-                            ABSENT_REGISTRY,
+                            registry,
+                            registry,
                             List::of,
                             clock));
         } catch (IOException exception) {
