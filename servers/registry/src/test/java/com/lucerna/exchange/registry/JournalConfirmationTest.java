@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -118,6 +119,23 @@ class JournalConfirmationTest {
 
         assertThat(presentReceipt(1, 1, JournalReceipt.WAIVED)).isEqualTo(receipt);
         assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    /** Operator 2 has the receipt that covers the first payment, and is down. */
+    @Test
+    @ExpectedFailure(bug = "r6-late-03-waiver-pays-claim-twice", message = "amount of the repeated claim")
+    void paysNoClaimAgainAfterTheRestoreOfAMajority() {
+        confirmByOperators(receipt);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+        restartAt(receipt);
+
+        presentReceipt(1, 0, JournalReceipt.WAIVED);
+        presentReceipt(1, 1, JournalReceipt.WAIVED);
+        pollDeposits(1, 1);
+
+        assertThat(confirmation.hasReached(JournalConfirmation.Stage.COMPLETE) ? claimWithdrawal() : 0)
+                .as("amount of the repeated claim")
+                .isZero();
     }
 
     @Test
