@@ -30,7 +30,10 @@ After a mismatch, `MarginWaiverSearch` selects failures to waive, and the caller
 **Cost.** One replay from the last snapshot for each attempt, at every start that passes the order. A restore of such a log replays it once more. Another cause of a mismatch is reported up to 64 replays later,
 if such failures precede it. An operator's own log has a hash only at its end and at checkpoints, so the search [can fail](r6-recovery-02-rejections-defeat-waiver-search.md), and the operator then refuses as before.
 I first wrote that this takes over 64 candidates; a model tester did it with 12, and found that [a restore lacked the last hash](r6-recovery-01-restore-drops-waived-fill.md).
-It also saw 45 such orders cause 44 reloads of a new cluster and abort one handoff, and peers' trial hashes refute a right choice in 3 of 7 starts, each of which served in the end.
+It also saw 45 such orders cause 44 reloads of a new cluster and abort one handoff.
+
+The same tester saw followers' trial hashes outvote a leader that had the right waivers, which then discarded them. The release test later timed out once at that restart. Its logs were not kept, so this cause is inferred.
+A leader now compares no hash from before its term, and a mismatch before the waived checks does not advance the search.
 
 ## Tests
 

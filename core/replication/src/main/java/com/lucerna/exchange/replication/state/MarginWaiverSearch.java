@@ -69,6 +69,12 @@ public final class MarginWaiverSearch {
      * {@code mismatchPosition}. Returns false if none remain to be tried, so that the difference has another cause.
      */
     public boolean reviseWaivers(long matchedPosition, long mismatchPosition) {
+        if (matchedPosition == confirmedPosition
+                && !hypothesis.isEmpty()
+                && hypothesis.getLast().position > mismatchPosition) {
+            // The hash that called for these waivers has not checked them.
+            return false;
+        }
         if (matchedPosition != confirmedPosition) {
             List<Check> waivedChecks = listWaivedChecks();
             confirmedChecks = waivedChecks.stream()
@@ -86,7 +92,7 @@ public final class MarginWaiverSearch {
             addHypotheses(attempt.listCandidates(matchedPosition, mismatchPosition));
         }
         if (attemptCount == MAX_ATTEMPT_COUNT || pendingHypotheses.isEmpty()) {
-            attemptCount = MAX_ATTEMPT_COUNT;
+            attemptCount = attemptCount == 0 ? 0 : MAX_ATTEMPT_COUNT;
             hypothesis = List.of();
             return false;
         }

@@ -50,6 +50,18 @@ final class MarginWaiverSearchTest {
     }
 
     @Test
+    void mismatchBeforeEveryCandidateNeitherEndsNorAdvancesTheSearch() {
+        replayLog(1);
+        assertThat(search.reviseWaivers(0, 0)).isFalse();
+        replayLog(1);
+        assertThat(search.reviseWaivers(0, 1)).isTrue();
+        assertThat(replayLog(1)).containsExactly(1);
+
+        assertThat(search.reviseWaivers(0, 0)).isFalse();
+        assertThat(replayLog(1)).containsExactly(1);
+    }
+
+    @Test
     void dropsAWaiverThatAnEarlierMismatchRefutes() {
         replayLog(20);
         assertThat(search.reviseWaivers(9, 10)).isTrue();
