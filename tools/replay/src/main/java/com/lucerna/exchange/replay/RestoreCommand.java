@@ -152,7 +152,7 @@ public final class RestoreCommand extends OfflineCommand {
                 source + " ends at position=" + state.getPosition() + " time=" + Instant.ofEpochMilli(state.getTimeMs())
                         + " epoch=" + state.getEpoch() + " generation=" + state.getGeneration(),
                 "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
-                        + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.",
+                        + " will be reused. Deposits are credited again from the registry. If the registry is on old disks too, restore every operator, or a claim can be paid again.",
                 "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals."
                         + " Gateways refuse the keys whose revocation the registry or a log on this host has recorded.");
         out.println(summary);
