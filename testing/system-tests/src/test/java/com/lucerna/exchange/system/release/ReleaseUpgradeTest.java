@@ -326,12 +326,11 @@ final class ReleaseUpgradeTest {
                 TIMEOUT,
                 () -> CURRENT.runCommand(directory, "upgrade status").contains("AWAITING_DIGEST"));
         Path backup = directory.resolve("backup");
-        CURRENT.runCommand(directory, "admin set-epoch-length 2");
-        waitForCheckpoint();
-        CURRENT.runCommands(directory, "backup operator-1-0 " + backup, "upgrade run --timeout-s 180");
+        CURRENT.runCommands(
+                directory, "backup operator-1-0 " + backup, "admin set-epoch-length 2", "upgrade run --timeout-s 180");
         assertThat(readRulesVersion()).isEqualTo(RulesVersion.CURRENT);
         assertThat(release.runCommand(directory, "account --key 8")).isEqualTo(expectedAccount);
-        CURRENT.runCommands(directory, "replay " + backup, "replay archive-0 --from-epoch 0");
+        CURRENT.runCommands(directory, "replay " + backup + " --archive archive-0", "replay archive-0 --from-epoch 0");
 
         var cluster = new LocalCluster(Deployment.load(directory), true);
         cluster.stopNodes(List.of(Node.ofArchive(0)));
