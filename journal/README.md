@@ -2,17 +2,202 @@
 
 The files in this directory record design decisions. `bugs/` has one file for each bug: who found it, its cause, the fix with its
 cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`, `fifth-` or `lead-` names a bug that was found while the others were being fixed.
+One that starts with `r6-` was open in release 9953d830, or was found while fixing those.
 The state "open" includes a bug whose remainder is an [inherent limit](../docs/guarantees.md#other-inherent-limits) or exists only with an [earlier release](../docs/compatibility.md).
 
 | Id | State | Bug |
 | --- | --- | --- |
-| [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | open | The check of a replay omits the last released outputs |
+| [r6-clients-lead-01-untradable-stop-steers-mark](bugs/r6-clients-lead-01-untradable-stop-steers-mark.md) | open | A fired stop that may not trade steers the mark, and rejects quotes |
+| [r6-clients-lead-11-trailing-stop-has-two-trigger-prices](bugs/r6-clients-lead-11-trailing-stop-has-two-trigger-prices.md) | open | A trailing stop has two trigger prices |
+| [r6-clients-lead-14-cancelled-order-lacks-update-time](bugs/r6-clients-lead-14-cancelled-order-lacks-update-time.md) | open | Directly after a mass cancel, an order has no `updateTime` |
+| [r6-clients-lead-19-pipelined-read-sees-later-cancel](bugs/r6-clients-lead-19-pipelined-read-sees-later-cancel.md) | open | A pipelined read reflects a cancel that was sent after it |
+| [r6-clients-lead-20-stale-index-rejects-isolated-order](bugs/r6-clients-lead-20-stale-index-rejects-isolated-order.md) | open | With a stale index, an isolated order is rejected whatever the cash |
+| [r6-console-02-stopped-standby-is-loading](bugs/r6-console-02-stopped-standby-is-loading.md) | open | A stopped standby has the stage `LOADING` |
+| [r6-console-03-standby-on-vacated-host](bugs/r6-console-03-standby-on-vacated-host.md) | open | `upgrade start` on one machine uses a vacated host |
+| [r6-console-04-registry-outage-is-understated](bugs/r6-console-04-registry-outage-is-understated.md) | open | The console understates an outage of the registry |
+| [r6-console-05-stale-lag-and-age](bugs/r6-console-05-stale-lag-and-age.md) | open | The console shows an outdated archive lag, and no age of checkpoints |
+| [r6-console-06-stalled-leader-blames-archive](bugs/r6-console-06-stalled-leader-blames-archive.md) | open | A follower blames the archive for the leader's stalled engine |
+| [r6-engine-lead-06-haircut-of-hedged-isolated-account](bugs/r6-engine-lead-06-haircut-of-hedged-isolated-account.md) | open | A haircut cuts an isolated gain that a loss elsewhere offsets |
+| [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | open | A return to earlier rules forgets transfer ids |
+| [r6-ids-03-reload-hides-pending-request](bugs/r6-ids-03-reload-hides-pending-request.md) | open | With a second tab open, a reload hides a pending request |
+| [r6-ids-04-resent-cancel-gets-timestamp-error](bugs/r6-ids-04-resent-cancel-gets-timestamp-error.md) | open | A resent cancel gets -1021 although it succeeded |
+| [r6-ids-05-watched-position-survives-liquidation](bugs/r6-ids-05-watched-position-survives-liquidation.md) | open | CCXT's `watchPositions` keeps a position that a liquidation has closed |
+| [r6-ids-lead-paused-withdrawal-is-stale](bugs/r6-ids-lead-paused-withdrawal-is-stale.md) | open | "Send again" cannot execute a paused withdrawal |
+| [r6-k04-stale-mark-liquidates-hedged-account](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | open | A mark from before an outage liquidates a hedged account |
+| [r6-k06-haircut-in-another-market](bugs/r6-k06-haircut-in-another-market.md) | open | A gain in another market is cut while half of the fund remains |
+| [r6-k07-deposit-repeats-after-accept-loss](bugs/r6-k07-deposit-repeats-after-accept-loss.md) | open | A deposit executed twice after `registry --accept-loss` |
+| [r6-k08-lost-owner-cannot-deposit](bugs/r6-k08-lost-owner-cannot-deposit.md) | open | An owner whose first funding was lost could never deposit again |
+| [r6-k13-missing-price-delays-all-stops](bugs/r6-k13-missing-price-delays-all-stops.md) | open | One missing price delays all markets' stops |
+| [r6-k14-fast-clock-fires-dead-man-switch](bugs/r6-k14-fast-clock-fires-dead-man-switch.md) | open | One fast clock of two fires a dead-man switch early |
+| [r6-k15-stop-misses-price-within-batch](bugs/r6-k15-stop-misses-price-within-batch.md) | open | A stop misses a price that returns within one batch |
+| [r6-k20-gap-although-another-operator-has-the-events](bugs/r6-k20-gap-although-another-operator-has-the-events.md) | open | A feed has a gap although another operator has the events |
+| [r6-k22-resent-cancel-reports-failure](bugs/r6-k22-resent-cancel-reports-failure.md) | open | A resent cancel reports -2011 although it cancelled the order |
+| [r6-k23-ticker-covers-less](bugs/r6-k23-ticker-covers-less.md) | open | The 24-hour ticker covers less than a day without a mark |
+| [r6-k25-clock-step-blocks-the-book](bugs/r6-k25-clock-step-blocks-the-book.md) | open | An unconfirmed clock step blocks the book |
+| [r6-k26-ccxt-differences](bugs/r6-k26-ccxt-differences.md) | open | CCXT misses rows, merges liquidations and overstates the maintenance margin |
+| [r6-k27-cut-off-operator-raises-critical-alarm](bugs/r6-k27-cut-off-operator-raises-critical-alarm.md) | open | A cut-off operator raises the critical alarm of a false checkpoint |
+| [r6-k30-exception-outside-a-request](bugs/r6-k30-exception-outside-a-request.md) | open | An engine exception outside a request stops trading until a new build |
+| [r6-k31-lost-successor-stops-trading](bugs/r6-k31-lost-successor-stops-trading.md) | open | Losing the new cluster's majority at the end of a handoff stops trading |
+| [r6-k36-handoff-aborts-on-busy-cpus](bugs/r6-k36-handoff-aborts-on-busy-cpus.md) | open | A handoff aborts on busy CPUs |
+| [r6-k38-replica-has-subject-of-mirror](bugs/r6-k38-replica-has-subject-of-mirror.md) | open | An upgrade from b9a7f895 can stop settlement on a shared registry host |
+| [r6-k39-descriptor-limit-leaves-clients-waiting](bugs/r6-k39-descriptor-limit-leaves-clients-waiting.md) | open | At a gateway's limit of open files, new clients wait without an answer |
+| [r6-k41-reconnect-storm](bugs/r6-k41-reconnect-storm.md) | open | A reconnect storm takes over 10 s and harms other clients |
+| [r6-k45-trader-blocks-return-to-rules-4](bugs/r6-k45-trader-blocks-return-to-rules-4.md) | open | Any trader can block a return to rules version 4 |
+| [r6-k46-journal-is-never-truncated](bugs/r6-k46-journal-is-never-truncated.md) | open | The registry's journal is never truncated |
+| [r6-k47-index-rebuild-refuses-reads](bugs/r6-k47-index-rebuild-refuses-reads.md) | open | An archive refuses history reads while its index trails |
+| [r6-k48-slow-leader](bugs/r6-k48-slow-leader.md) | open | A capped leader causes refusals, and a long silence slows the next failover |
+| [r6-k53-unauthenticated-confirmations](bugs/r6-k53-unauthenticated-confirmations.md) | open | `move-node` and `declare-lost` trust the status port |
+| [r6-k57-one-owner-exhausts-account-ids](bugs/r6-k57-one-owner-exhausts-account-ids.md) | open | One funded owner can use up the account ids |
+| [r6-k57-rate-limit-multiplies-by-gateways](bugs/r6-k57-rate-limit-multiplies-by-gateways.md) | open | An owner gets its rate limit at each gateway |
+| [r6-late-03-waiver-pays-claim-twice](bugs/r6-late-03-waiver-pays-claim-twice.md) | open | After the restore of a majority, a registry on an old disk pays a claim twice |
+| [r6-ledger-03-faucet-request-exhausts-supply](bugs/r6-ledger-03-faucet-request-exhausts-supply.md) | open | One unsigned funding took a faucet exchange's whole supply |
+| [r6-ledger-08-retention-makes-empty-lists-errors](bugs/r6-ledger-08-retention-makes-empty-lists-errors.md) | open | With a retention, an empty list is an error although nothing has expired |
+| [r6-operations-03-repeated-add-gateway-adds-two](bugs/r6-operations-03-repeated-add-gateway-adds-two.md) | open | Repeating an interrupted `add-gateway` can add a second gateway |
+| [r6-operations-06-outdated-bundle-reverts-settings](bugs/r6-operations-06-outdated-bundle-reverts-settings.md) | open | `host install` accepts an outdated bundle, and reverts `settings.toml` |
+| [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | open | A return to rules version 4 resets the insurance cap |
+| [r6-ops-06-no-restart-after-going-back](bugs/r6-ops-06-no-restart-after-going-back.md) | open | After going back on one machine, `cluster up` starts the wrong release |
+| [r6-ops-07-rebuilt-administrator-loses-move](bugs/r6-ops-07-rebuilt-administrator-loses-move.md) | open | Rebuilding the administrator's directory undoes the end of a move |
+| [r6-record-05-filled-order-does-not-exist](bugs/r6-record-05-filled-order-does-not-exist.md) | open | A filled order "does not exist" while only an archive with a new disk runs |
+| [r6-record-lead-01-disconnect-refuses-orders-at-distant-sites](bugs/r6-record-lead-01-disconnect-refuses-orders-at-distant-sites.md) | open | Between distant sites, a disconnect makes a gateway refuse others' orders |
+| [r6-record-lead-02-no-upgrade-at-distant-sites](bugs/r6-record-lead-02-no-upgrade-at-distant-sites.md) | open | Between sites that are 100 ms apart, every upgrade aborts |
+| [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | open | While one site is lost, a new cluster never recovers |
+| [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Eleven rejections defeat the search for margin waivers |
+| [r6-reports-02-isolated-funding-omits-position](bugs/r6-reports-02-isolated-funding-omits-position.md) | open | The user data stream omits an isolated position that pays funding |
+| [r6-reports-05-edited-shard-count-ignored](bugs/r6-reports-05-edited-shard-count-ignored.md) | open | A gateway ignores an edited `shard_count` |
+| [r6-review-13-manifest-version-before-revocation](bugs/r6-review-13-manifest-version-before-revocation.md) | open | A registry replica reports a manifest before it applies its revocations |
+| [r6-review-13-revoked-keys-are-unbounded](bugs/r6-review-13-revoked-keys-are-unbounded.md) | open | The lists of revoked keys have no practical bound |
+| [r6-rules-04-cancel-during-stale-index-keeps-margin](bugs/r6-rules-04-cancel-during-stale-index-keeps-margin.md) | open | An isolated order that is cancelled at a stale index loses its margin in the next gap |
+| [r6-sdk-book-callback-misses-failure](bugs/r6-sdk-book-callback-misses-failure.md) | open | A `watchBook` callback is not told when its market data session fails |
+| [r6-sessions-reserved-connections-fill-a-shard](bugs/r6-sessions-reserved-connections-fill-a-shard.md) | open | 1,024 owners with 32 connections each fill a shard |
+| [r6-sessions-revoked-keys-use-up-the-quota](bugs/r6-sessions-revoked-keys-use-up-the-quota.md) | open | An owner key can create only 256 keys in its lifetime |
+| [r6-stress-lead-4-web-streams-delay-cancels](bugs/r6-stress-lead-4-web-streams-delay-cancels.md) | open | One owner's 400 user data streams delay another's REST cancel |
+| [r6-user-03-liquidation-missing-from-orders](bugs/r6-user-03-liquidation-missing-from-orders.md) | open | The order history omits liquidations |
+| [r6-clients-01-sessions-are-never-freed](bugs/r6-clients-01-sessions-are-never-freed.md) | fixed | Sessions were never freed, so plain use locked a key out for good |
+| [r6-clients-02-owner-transfer-ignores-client-id](bugs/r6-clients-02-owner-transfer-ignores-client-id.md) | fixed | An owner key's transfer ignores `clientTranId` |
+| [r6-clients-03-risk-key-erases-other-limits](bugs/r6-clients-03-risk-key-erases-other-limits.md) | fixed | `risk set-limits` with a key that cannot read erases the other limits |
+| [r6-clients-04-rejected-transfer-retry-then-cash-moves](bugs/r6-clients-04-rejected-transfer-retry-then-cash-moves.md) | fixed | A withdrawal or transfer executes after its retry was rejected |
+| [r6-clients-05-created-key-from-retired-secret](bugs/r6-clients-05-created-key-from-retired-secret.md) | fixed | After a rotation, `POST /lucerna/v1/keys` returns credentials that do not work |
+| [r6-clients-06-cancel-all-stops-reports-unknown](bugs/r6-clients-06-cancel-all-stops-reports-unknown.md) | fixed | `DELETE v1/algoOpenOrders` reports a missing scope as an unknown outcome |
+| [r6-clients-07-refused-login-takes-session](bugs/r6-clients-07-refused-login-takes-session.md) | fixed | A login refused with `UNKNOWN_SUB_ACCOUNT` took the session |
+| [r6-clients-08-reads-starve-kill-switch](bugs/r6-clients-08-reads-starve-kill-switch.md) | fixed | A runaway program's reads blocked its own revocation and kill switch |
+| [r6-clients-09-pipelined-batch-amends-are-refused](bugs/r6-clients-09-pipelined-batch-amends-are-refused.md) | fixed | Pipelined batch amends run one at a time, and are refused |
+| [r6-clients-10-retry-reports-price-before-amend](bugs/r6-clients-10-retry-reports-price-before-amend.md) | fixed | The retry of an amended order reports its old price |
+| [r6-clients-11-cancel-ignores-parameters](bugs/r6-clients-11-cancel-ignores-parameters.md) | fixed | Three calls succeed although they ignore a parameter |
+| [r6-clients-12-key-creation-exits-with-1](bugs/r6-clients-12-key-creation-exits-with-1.md) | fixed | `lucerna api-key create` exits with 1 after it has created a key |
+| [r6-clients-13-market-data-slot-collision](bugs/r6-clients-13-market-data-slot-collision.md) | fixed | A session on slot 32,768 ended the market data of the session on slot 0 |
+| [r6-clients-lead-04-cancel-all-stops-leaves-fired-stop](bugs/r6-clients-lead-04-cancel-all-stops-leaves-fired-stop.md) | fixed | Cancelling all conditional orders leaves a stop that has fired |
+| [r6-clients-lead-09-null-text-is-a-value](bugs/r6-clients-lead-09-null-text-is-a-value.md) | fixed | The text `null` is a value in a query string |
+| [r6-clients-lead-10-client-ids-share-one-namespace](bugs/r6-clients-lead-10-client-ids-share-one-namespace.md) | fixed | A withdrawal's id blocks a margin top-up with the same id |
+| [r6-clients-lead-15-paused-gateway-ignores-receive-window](bugs/r6-clients-lead-15-paused-gateway-ignores-receive-window.md) | fixed | A paused gateway executes orders long after their receive window |
+| [r6-clients-lead-17-cancel-of-stop-reports-no-fill](bugs/r6-clients-lead-17-cancel-of-stop-reports-no-fill.md) | fixed | CCXT's cancel of a partly filled stop reports no fill |
+| [r6-console-01-stale-gateway-addresses](bugs/r6-console-01-stale-gateway-addresses.md) | fixed | The console misses a halt after its gateways are replaced |
+| [r6-core-01-adoption-stops-timers](bugs/r6-core-01-adoption-stops-timers.md) | fixed | `--adopt-state` stops every timer for the length of its pause |
+| [r6-core-02-restart-after-handoff-skips-outage](bugs/r6-core-02-restart-after-handoff-skips-outage.md) | fixed | After a handoff, a restart of both clusters hides the outage from timers |
+| [r6-core-03-no-transfer-with-full-logs](bugs/r6-core-03-no-transfer-with-full-logs.md) | fixed | With logs over 80% full, a leader that no gateway reaches never hands over |
+| [r6-core-04-health-before-catch-up](bugs/r6-core-04-health-before-catch-up.md) | fixed | An operator's `/health` is 200 before it has caught up |
+| [r6-core-lead-03-uncommitted-feed-position](bugs/r6-core-lead-03-uncommitted-feed-position.md) | fixed | A gateway witnesses the uncommitted position of an empty feed frame |
+| [r6-core-lead-04-json-watermark-is-a-witness](bugs/r6-core-lead-04-json-watermark-is-a-witness.md) | fixed | A gateway without `witness-v1` is a witness if `watermark.json` remains |
+| [r6-core-lead-05-empty-gateway-is-a-witness](bugs/r6-core-lead-05-empty-gateway-is-a-witness.md) | fixed | A gateway with an empty disk becomes a witness through any old frame |
+| [r6-engine-01-leverage-cache](bugs/r6-engine-01-leverage-cache.md) | fixed | A stale margin cache lets an order fill, and the operators diverge |
+| [r6-engine-02-deferred-stop-drains-cross-cash](bugs/r6-engine-02-deferred-stop-drains-cross-cash.md) | fixed | A stop that cannot trade drains cross cash into an isolated position |
+| [r6-engine-03-closing-order-escapes-position-limit](bugs/r6-engine-03-closing-order-escapes-position-limit.md) | fixed | A resting closing order opens a position of 100 times the position limit |
+| [r6-engine-04-mass-cancel-keeps-isolated-margin](bugs/r6-engine-04-mass-cancel-keeps-isolated-margin.md) | fixed | A mass cancel leaves the margin of isolated orders in the position |
+| [r6-engine-05-deferred-stops-delay-other-stops](bugs/r6-engine-05-deferred-stops-delay-other-stops.md) | fixed | One account's stops delay another's stop-loss until its liquidation |
+| [r6-engine-lead-04-cancelled-order-evicts-replacement](bugs/r6-engine-lead-04-cancelled-order-evicts-replacement.md) | fixed | A cancelled take-profit makes the engine cancel its replacement |
+| [r6-engine-lead-05-isolated-market-ignores-order-limit](bugs/r6-engine-lead-05-isolated-market-ignores-order-limit.md) | fixed | A change of the open-order limit never reaches isolated markets |
+| [r6-engine-lead-07-relisted-market-keeps-last-price](bugs/r6-engine-lead-07-relisted-market-keeps-last-price.md) | fixed | A relisted market keeps its last price |
+| [r6-feed-01-fills-overwrite-account-events](bugs/r6-feed-01-fills-overwrite-account-events.md) | fixed | The copies of the fills shorten the history of account events |
+| [r6-history-01-registry-closed-after-restore](bugs/r6-history-01-registry-closed-after-restore.md) | fixed | After the restore of a majority, the registry stayed closed |
+| [r6-history-02-adoption-without-archive](bugs/r6-history-02-adoption-without-archive.md) | fixed | An adoption without a current archive stopped trading for 120 s |
+| [r6-history-03-upgrade-with-an-archive-down](bugs/r6-history-03-upgrade-with-an-archive-down.md) | fixed | `upgrade run` with one of two archives down left every history read refused |
+| [r6-ids-01-replay-withdraws-twice-at-handoff](bugs/r6-ids-01-replay-withdraws-twice-at-handoff.md) | fixed | A replayed withdrawal without an id debits twice across a handoff |
+| [r6-ids-02-executed-transfer-is-rejected-after-return](bugs/r6-ids-02-executed-transfer-is-rejected-after-return.md) | fixed | After a return to rules version 5, the repeat of an executed owner transfer is rejected |
+| [r6-isolated-added-margin-survives-flip](bugs/r6-isolated-added-margin-survives-flip.md) | fixed | Added margin stays after a flip, and the new position loses it |
+| [r6-isolated-halted-market-ends-stops](bugs/r6-isolated-halted-market-ends-stops.md) | fixed | A halted market ends an account's isolated stops in other markets |
+| [r6-k01-release-before-gateway-sync](bugs/r6-k01-release-before-gateway-sync.md) | fixed | Results leave before the gateway's sync |
+| [r6-k02-readmission-record-rolled-back](bugs/r6-k02-readmission-record-rolled-back.md) | fixed | A rolled-back readmission record hides an old operator disk |
+| [r6-k03-confirm-journal-pays-twice](bugs/r6-k03-confirm-journal-pays-twice.md) | fixed | `registry --confirm-journal` let a claim be paid twice |
+| [r6-k09-one-archive-releases-the-log](bugs/r6-k09-one-archive-releases-the-log.md) | fixed | One archive releases the operators' log |
+| [r6-k10-no-source-restores](bugs/r6-k10-no-source-restores.md) | fixed | Nothing restores while the archive lags a registered checkpoint |
+| [r6-k11-late-retry-moves-cash-again](bugs/r6-k11-late-retry-moves-cash-again.md) | fixed | A withdrawal or transfer executes again after 10 minutes |
+| [r6-k17-unchecked-replay-tail](bugs/r6-k17-unchecked-replay-tail.md) | fixed | A replay that differs in the last 20 ms is served while the releasing gateway is down |
+| [r6-k18-archive-serves-replaced-entries](bugs/r6-k18-archive-serves-replaced-entries.md) | fixed | An archive serves rolled-back entries |
+| [r6-k19-registry-reads-from-old-disks](bugs/r6-k19-registry-reads-from-old-disks.md) | fixed | The registry answered reads from old disks |
+| [r6-k58-min-id-takes-the-last-key-id](bugs/r6-k58-min-id-takes-the-last-key-id.md) | fixed | A client's `minId` could take the last key id |
+| [r6-k67-model-lacks-gateway-rollbacks](bugs/r6-k67-model-lacks-gateway-rollbacks.md) | fixed | The recovery model has no rollbacks of gateways |
+| [r6-late-01-second-restore-breaks-surviving-keys](bugs/r6-late-01-second-restore-breaks-surviving-keys.md) | fixed | A restore that was corrected from the archive broke keys that the archive held |
+| [r6-late-02-retention-refuses-withdrawal-history](bugs/r6-late-02-retention-refuses-withdrawal-history.md) | fixed | With a retention, a withdrawal history with `endTime` was always refused |
+| [r6-ledger-01-sub-account-takes-funded-id](bugs/r6-ledger-01-sub-account-takes-funded-id.md) | fixed | A stranger's sub-account took the id of a funded wallet |
+| [r6-ledger-02-high-id-stops-owner-keys](bugs/r6-ledger-02-high-id-stops-owner-keys.md) | fixed | One high id ended sub-accounts or key creation for every owner key |
+| [r6-ledger-04-zero-owner-key](bugs/r6-ledger-04-zero-owner-key.md) | fixed | An owner key of small order needed no private key |
+| [r6-ledger-05-deposit-credited-without-receipt](bugs/r6-ledger-05-deposit-credited-without-receipt.md) | fixed | A deposit was credited although no operator had stored its receipt |
+| [r6-ledger-06-key-change-blocks-journal-return](bugs/r6-ledger-06-key-change-blocks-journal-return.md) | fixed | A key change took the number of a lost deposit, which could then never return |
+| [r6-ledger-07-archive-clock-step-hides-new-history](bugs/r6-ledger-07-archive-clock-step-hides-new-history.md) | fixed | A brief clock step hides an archive's later history |
+| [r6-ledger-09-funding-repeat-refused-by-export-key](bugs/r6-ledger-09-funding-repeat-refused-by-export-key.md) | fixed | The repetition that `wallet --fund --export-key` asked for was refused |
+| [r6-ledger-10-rebuilt-registry-starts-new-journal](bugs/r6-ledger-10-rebuilt-registry-starts-new-journal.md) | fixed | A rebuilt registry host started a second journal |
+| [r6-ledger-11-stalled-leader-disk-stops-registry](bugs/r6-ledger-11-stalled-leader-disk-stops-registry.md) | fixed | A stalled disk at the registry's leader stopped transfers for 20 s |
+| [r6-ledger-lead-03-claims-wait-for-lost-leaves](bugs/r6-ledger-lead-03-claims-wait-for-lost-leaves.md) | fixed | Claims waited an epoch after the operators had returned a journal |
+| [r6-manifest-with-crlf](bugs/r6-manifest-with-crlf.md) | fixed | A manifest with CRLF line endings gets a misleading error |
+| [r6-operations-01-rejected-revocation-applied-by-restore](bugs/r6-operations-01-rejected-revocation-applied-by-restore.md) | fixed | A rejected `admin revoke-key` takes effect at a restore |
+| [r6-operations-02-second-removal-leaves-one-gateway](bugs/r6-operations-02-second-removal-leaves-one-gateway.md) | fixed | A second `remove-gateway` leaves one gateway |
+| [r6-operations-04-restore-runbook-cannot-retire](bugs/r6-operations-04-restore-runbook-cannot-retire.md) | fixed | The restore procedure fails while the previous cluster is not retired |
+| [r6-operations-05-remove-archive-ignores-sites](bugs/r6-operations-05-remove-archive-ignores-sites.md) | fixed | `remove-archive` ignores the sites |
+| [r6-operations-07-going-back-awaits-removed-gateway](bugs/r6-operations-07-going-back-awaits-removed-gateway.md) | fixed | An earlier release waits for a removed gateway |
+| [r6-operations-08-restore-revives-keys-of-revoked-key](bugs/r6-operations-08-restore-revives-keys-of-revoked-key.md) | fixed | A restore revives the keys that a revoked key created |
+| [r6-operations-09-move-node-stops-every-gateway](bugs/r6-operations-09-move-node-stops-every-gateway.md) | fixed | `move-node` stops every gateway |
+| [r6-operations-10-standby-disables-site-check](bugs/r6-operations-10-standby-disables-site-check.md) | fixed | A standby cluster disables the check of the sites |
+| [r6-operations-11-restore-accepts-abandoned-history](bugs/r6-operations-11-restore-accepts-abandoned-history.md) | fixed | `restore` accepts a backup of an abandoned history |
+| [r6-ops-01-restore-reissues-key-ids](bugs/r6-ops-01-restore-reissues-key-ids.md) | fixed | After a restore, one trader's secret opened another's account |
+| [r6-ops-04-restore-on-hosts-revives-revoked-key](bugs/r6-ops-04-restore-on-hosts-revives-revoked-key.md) | fixed | On separate hosts, a restore revives a revoked key |
+| [r6-ops-05-upgrade-leaves-mirror-running](bugs/r6-ops-05-upgrade-leaves-mirror-running.md) | fixed | `cluster down` left the registry's mirror of b9a7f895 running |
+| [r6-ops-09-restore-keeps-history-id](bugs/r6-ops-09-restore-keeps-history-id.md) | fixed | `restore --history-id` with the present id lost orders under an unchanged id |
+| [r6-page-01-double-click](bugs/r6-page-01-double-click.md) | fixed | A double click acts twice |
+| [r6-page-02-number-fields](bugs/r6-page-02-number-fields.md) | fixed | A number field sends another number |
+| [r6-page-03-form-of-another-market](bugs/r6-page-03-form-of-another-market.md) | fixed | A form's values go to another market |
+| [r6-page-04-exit-opens-position](bugs/r6-page-04-exit-opens-position.md) | fixed | A default take-profit opens a position |
+| [r6-page-05-unsaved-key](bugs/r6-page-05-unsaved-key.md) | fixed | An account opens with a key that was never saved |
+| [r6-page-06-old-request-executes](bugs/r6-page-06-old-request-executes.md) | fixed | A stored request executes much later |
+| [r6-page-07-wrong-outcomes](bugs/r6-page-07-wrong-outcomes.md) | fixed | Notices misstate outcomes |
+| [r6-page-08-missing-figures](bugs/r6-page-08-missing-figures.md) | fixed | Funds and history omit what explains the balance |
+| [r6-record-02-order-read-returns-older-order](bugs/r6-record-02-order-read-returns-older-order.md) | fixed | An order read returns an older order from a cache |
+| [r6-record-03-capital-history-hides-gap](bugs/r6-record-03-capital-history-hides-gap.md) | fixed | The deposit and withdrawal histories omit rows at a gap |
+| [r6-record-04-stale-nonce-executes-later](bugs/r6-record-04-stale-nonce-executes-later.md) | fixed | A request that got `STALE_NONCE` executes later |
+| [r6-record-06-registered-checkpoint-never-returns](bugs/r6-record-06-registered-checkpoint-never-returns.md) | fixed | A registered checkpoint was lost for good in a rollback just after it |
+| [r6-record-07-leader-change-delays-timers](bugs/r6-record-07-leader-change-delays-timers.md) | fixed | Each change of leader delays every timer |
+| [r6-record-lead-04-unconfirmed-step-drops-funding](bugs/r6-record-lead-04-unconfirmed-step-drops-funding.md) | fixed | A clock step that is undone removes one funding |
+| [r6-recovery-01-restore-drops-waived-fill](bugs/r6-recovery-01-restore-drops-waived-fill.md) | fixed | A restore from an operator changes fills after the last checkpoint |
+| [r6-reference-trims-without-a-match](bugs/r6-reference-trims-without-a-match.md) | fixed | The reference engine trims a position that the engine leaves |
+| [r6-reports-01-close-position-stop-leaves-position](bugs/r6-reports-01-close-position-stop-leaves-position.md) | fixed | A `closePosition` stop with a fill no longer closes the whole position |
+| [r6-reports-04-margin-mode-rejected-after-mass-cancel](bugs/r6-reports-04-margin-mode-rejected-after-mass-cancel.md) | fixed | A change of the margin mode is rejected for orders that are already cancelled |
+| [r6-reports-06-no-rebate-against-liquidation](bugs/r6-reports-06-no-rebate-against-liquidation.md) | fixed | A maker gets no rebate for a fill against a liquidation |
+| [r6-review-04-timeout-counts-as-a-stop](bugs/r6-review-04-timeout-counts-as-a-stop.md) | fixed | A timeout ends two safety checks |
+| [r6-review-13-reject-input-exit-code](bugs/r6-review-13-reject-input-exit-code.md) | fixed | `reject-input` exits with 0 without a majority |
+| [r6-review-13-restart-check-only-for-operators](bugs/r6-review-13-restart-check-only-for-operators.md) | fixed | The installer restarts a registry replica that the majority needs |
+| [r6-review-13-silent-provider-fallback](bugs/r6-review-13-silent-provider-fallback.md) | fixed | The slower Ed25519 provider is used without a message |
+| [r6-rules-01-halted-short-moves-cash-to-isolated](bugs/r6-rules-01-halted-short-moves-cash-to-isolated.md) | fixed | During a halt, a short moves its cash to an isolated position |
+| [r6-rules-02-position-limit-ends-stop-loss](bugs/r6-rules-02-position-limit-ends-stop-loss.md) | fixed | The position limit ends the stop-loss of a short that was opened within it |
+| [r6-rules-03-stop-drains-cross-cash-beside-an-order](bugs/r6-rules-03-stop-drains-cross-cash-beside-an-order.md) | fixed | Beside a resting bid, a stop drains cross cash into an isolated position |
+| [r6-sessions-03-revoked-key-spends-input-budget](bugs/r6-sessions-03-revoked-key-spends-input-budget.md) | fixed | A revoked key's connections spent its firm's input budget |
+| [r6-sessions-04-new-account-takes-funded-wallet](bugs/r6-sessions-04-new-account-takes-funded-wallet.md) | fixed | `admin create-account` took the id of a funded wallet |
+| [r6-sessions-06-revoked-key-closes-connections](bugs/r6-sessions-06-revoked-key-closes-connections.md) | fixed | A revoked key's refused logins closed another owner's connections |
+| [r6-stress-01-idle-keys-multiply-events](bugs/r6-stress-01-idle-keys-multiply-events.md) | fixed | One owner's keys multiplied its events on the thread of all REST calls |
+| [r6-stress-02-owners-take-all-web-sessions](bugs/r6-stress-02-owners-take-all-web-sessions.md) | fixed | Four owners took all web sessions of a gateway |
+| [r6-stress-03-empty-quote-rejected](bugs/r6-stress-03-empty-quote-rejected.md) | fixed | Another maker's cancels make an empty mass quote fail |
+| [r6-stress-04-backup-blocks-deposits](bugs/r6-stress-04-backup-blocks-deposits.md) | fixed | A registry backup to a slow volume stopped all transfers |
+| [r6-stress-05-risk-limits-missing-from-reads](bugs/r6-stress-05-risk-limits-missing-from-reads.md) | fixed | Revoked keys hide a live key's risk limits |
+| [r6-stress-lead-3-batches-hold-the-web-thread](bugs/r6-stress-lead-3-batches-hold-the-web-thread.md) | fixed | Calls far above the rate limit delayed other traders' REST cancels |
+| [r6-user-01-watched-position](bugs/r6-user-01-watched-position.md) | fixed | CCXT's `watchPositions` keeps a wrong size |
+| [r6-user-02-error-classes](bugs/r6-user-02-error-classes.md) | fixed | CCXT raises a generic error for common rejections |
+| [r6-user-04-class-binance](bugs/r6-user-04-class-binance.md) | fixed | CCXT's class `binance` cannot load the markets |
+| [r6-user-05-penalty-counted-twice](bugs/r6-user-05-penalty-counted-twice.md) | fixed | A liquidation penalty has two names |
+| [r6-user-06-close-status](bugs/r6-user-06-close-status.md) | fixed | A restart closes streams as a normal closure |
+| [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | fixed | The check of a replay omits the last released outputs |
 | [fifth-audit-02](bugs/fifth-audit-02-late-answer-with-stalled-majority.md) | fixed | A request waits over 1 s for its answer while a majority's disks are stalled |
 | [fifth-sdk-05](bugs/fifth-sdk-05-partial-ticker-during-replay.md) | fixed | A restarted gateway serves a partial ticker while fills are replayed |
 | [fifth-servers-01](bugs/fifth-servers-01-accept-loss-exceeds-mirror-body.md) | fixed | A very large loss cannot be accepted with a separate mirror |
 | [fifth-time-02](bugs/fifth-time-02-expired-deferral-deadline.md) | fixed | A stop with an expired deferral deadline does not wait |
 | [fourth-audit-01](bugs/fourth-audit-01-new-cluster-not-healthy.md) | open | New clusters do not become healthy in the long audit |
-| [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | open | A deposit that is repeated after an upgrade and an accepted loss executes again |
+| [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | fixed | A deposit that is repeated after an upgrade and an accepted loss executes again |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
 | [kb05](bugs/kb05-reused-and-late-ids.md) | fixed | A reused client order id is taken for a retry, and a late retry for a new order |
 | [kb07-cancel-symbol](bugs/kb07-cancel-symbol-key-without-read-scope.md) | open | A cancel can ignore its symbol |

@@ -340,3 +340,21 @@ A model reviewer found two changes weaker. Nobody but their author has checked t
 | --- | --- |
 | `ReplicaCluster`'s client accepted unconfirmed reads | It reads by default again, while three simulated operators renew receipts over HTTP. A minority must refuse both kinds of read |
 | `ArchiveHoleTest` removed an archive from the manifest to let the operators prune | It fills a log of 8 MiB until they prune |
+
+## Changes after 9953d830
+
+Models that wrote none of them read the changed tests of the first fixes. Their verdicts are model-labelled.
+
+| Change | Verdict |
+| --- | --- |
+| `RelayTreeTest` permitted a gap | **Loosened**, and undone. [The system was fixed](bugs/r6-feed-01-fills-overwrite-account-events.md) |
+| A script's final check started the archive first | **Weaker**, and repaired: trading must work before the archive returns. The final claims now need it, because only archived checkpoints are registered |
+| `ArchiveOutageTest` waits for a signed checkpoint in place of a registered one, and one case expects its archive from the start | Weaker as read, and kept. The first follows the new rule. The second is set-up, since the scripts now start under rules version 5 |
+| `ArchiveHoleTest` edited the manifest, and the registry's replica tests read unconfirmed | **Weaker**, and repaired |
+| `OwnerScenarioTest.appliesPositionLimitsToTheOwner` closes with an IOC order | **Weaker**: it had guarded an exit that the new rule broke. That bug is fixed, and has its own test |
+| Random histories created sub-accounts only under rules version 5; tests of sparse ids, first ids and signature shares | **Less coverage**, and repaired |
+| `ReleaseWindowTest` and the earlier cases of `UnsyncedReleaseTest` turn the early release on | The same assertions, for the setting. The default has one new case |
+| `LargeIdsTest` returns to rules version 4 by way of version 5 | As strict |
+
+A further model read the repairs of the hole, replica and first-id tests, and found none weaker. Nobody has read the other repairs,
+or the two exit codes in `FatalInputRunbookTest` that changed with the fix of `reject-input`.
