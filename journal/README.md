@@ -7,6 +7,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 
 | Id | State | Bug |
 | --- | --- | --- |
+| [r6-audit-01-slow-transfer-with-four-clusters](bugs/r6-audit-01-slow-transfer-with-four-clusters.md) | open | A leader that is cut off from the gateways hands over too slowly |
 | [r6-clients-lead-01-untradable-stop-steers-mark](bugs/r6-clients-lead-01-untradable-stop-steers-mark.md) | open | A fired stop that may not trade steers the mark, and rejects quotes |
 | [r6-clients-lead-11-trailing-stop-has-two-trigger-prices](bugs/r6-clients-lead-11-trailing-stop-has-two-trigger-prices.md) | open | A trailing stop has two trigger prices |
 | [r6-clients-lead-14-cancelled-order-lacks-update-time](bugs/r6-clients-lead-14-cancelled-order-lacks-update-time.md) | open | Directly after a mass cancel, an order has no `updateTime` |
