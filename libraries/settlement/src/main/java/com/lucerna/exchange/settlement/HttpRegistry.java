@@ -65,7 +65,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     /**
-     * Lets this client read the status, a checkpoint, the clusters and the key changes while the operators are down. Those answers can be
+     * Lets this client read the status, a checkpoint, an owner's wallet, the clusters and the key changes while the operators are down. Those answers can be
      * from old disks, and can include entries that are lost later.
      */
     public HttpRegistry acceptUnconfirmedReads() {
@@ -108,7 +108,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     @Override
     public Optional<Wallet> findOwnerWallet(VerifyingKey ownerKey) {
-        return findResource("owners/" + ownerKey, Wallet.class);
+        return findResource("owners/" + ownerKey + readSuffix, Wallet.class);
     }
 
     @Override

@@ -8,13 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.checkpoint.BalanceProof;
 import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.Checkpoint;
-import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
-import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.settlement.BalancePart;
 import com.lucerna.exchange.settlement.BalanceRequest;
-import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
@@ -259,20 +256,7 @@ class BalanceStoreTest {
     }
 
     private BalanceTree registerTree(long epoch, BalanceTree tree) {
-        List<WithdrawalLeaf> leaves = List.of(new WithdrawalLeaf(2, WITHDRAWN_TOTAL));
-        var checkpoint = new Checkpoint(
-                GENESIS.exchangeId(),
-                1,
-                epoch,
-                epoch,
-                5,
-                Digest.ZERO,
-                BalanceTree.computeStateDigest(CHUNKS_ROOT, tree.getRoot()),
-                new WithdrawalTree(leaves).getRoot(),
-                1,
-                DEPOSITED_TOTAL);
-        registry.postCheckpoint(new CheckpointSubmission(
-                new CheckpointCertificate(checkpoint, RegistryFixture.signStatement(checkpoint, 1, 0, 1)), leaves));
+        RegistryFixture.registerBalances(registry, epoch, tree, List.of(new WithdrawalLeaf(2, WITHDRAWN_TOTAL)));
         return tree;
     }
 
@@ -281,12 +265,8 @@ class BalanceStoreTest {
         return new BalanceTree(
                 CHUNKS_ROOT,
                 IntStream.range(0, equities.length)
-                        .mapToObj(index -> ByteBuffer.allocate(16)
-                                .order(ByteOrder.LITTLE_ENDIAN)
-                                .putInt(2 * index)
-                                .putInt(index == 2 ? 2 : 2 * index)
-                                .putLong(equities[index])
-                                .array())
+                        .mapToObj(index ->
+                                RegistryFixture.encodeBalance(2 * index, index == 2 ? 2 : 2 * index, equities[index]))
                         .toList());
     }
 }

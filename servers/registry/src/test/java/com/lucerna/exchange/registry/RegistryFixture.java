@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.Abort;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.Approval;
+import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
@@ -29,6 +30,8 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -116,6 +119,33 @@ final class RegistryFixture {
                 0);
         registry.postCheckpoint(new CheckpointSubmission(
                 new CheckpointCertificate(checkpoint, signStatement(checkpoint, 1, 0, 1)), List.of()));
+    }
+
+    /** Registers a checkpoint of generation 1 that commits to {@code tree}, and covers the deposit of {@link #fundVault}. */
+    static void registerBalances(Registry registry, long epoch, BalanceTree tree, List<WithdrawalLeaf> leaves) {
+        var checkpoint = new Checkpoint(
+                EXCHANGE_ID,
+                1,
+                epoch,
+                epoch * 10,
+                5,
+                Digest.ZERO,
+                BalanceTree.computeStateDigest(tree.getChunksRoot(), tree.getRoot()),
+                new WithdrawalTree(leaves).getRoot(),
+                1,
+                DEPOSITED_TOTAL);
+        registry.postCheckpoint(new CheckpointSubmission(
+                new CheckpointCertificate(checkpoint, signStatement(checkpoint, 1, 0, 1)), leaves));
+    }
+
+    /** Returns a page of a {@link BalanceTree} with one entry. */
+    static byte[] encodeBalance(int accountId, int ownerId, long equity) {
+        return ByteBuffer.allocate(16)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(accountId)
+                .putInt(ownerId)
+                .putLong(equity)
+                .array();
     }
 
     /** Registers a checkpoint in which {@link #ACCOUNT_ID} has withdrawn {@code withdrawnTotal}, and returns its proof. */

@@ -5,9 +5,11 @@ import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
@@ -16,13 +18,17 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.PinnedKeys;
+import com.lucerna.exchange.registry.command.ProofCommand;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.settlement.BalancePart;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
+import com.lucerna.exchange.settlement.OwnerDepositRequest;
+import com.lucerna.exchange.settlement.OwnerFundingRequest;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryTls;
@@ -31,6 +37,8 @@ import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.PeerIdentity.Role;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -53,6 +61,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class RegistryServerTest {
     /** An operator of an earlier release submits up to this many leaves in one request. */
@@ -90,6 +99,37 @@ class RegistryServerTest {
         assertThat(anonymous.getStatus().lastDepositNumber()).isZero();
         assertThat(createOperatorClient(server).fundAccounts(LARGE_REQUEST).lastDepositNumber())
                 .isEqualTo(5_000);
+    }
+
+    @Test
+    void ownerProvesABalanceWhileNoOperatorHasAReceipt() throws IOException {
+        RegistryFixture.registerRulesVersion(registry, 1, 5);
+        RegistryFixture.fundVault(registry);
+        SigningKey ownerKey = RegistryFixture.createKey(9, 0);
+        int accountId = registry.fundOwner(
+                        new OwnerFundingRequest(2, ownerKey.getVerifyingKey(), OwnerDepositRequest.MIN_AMOUNT, null))
+                .accountId();
+        var tree = new BalanceTree(Digest.ZERO, List.of(RegistryFixture.encodeBalance(accountId, accountId, 35)));
+        RegistryFixture.registerBalances(registry, 2, tree, List.of());
+        registry.postBalances(BalancePart.selectPages(2, tree, 0, 1));
+        var routes = new ConfirmingRoutes(
+                registry,
+                new JournalConfirmation(registry, GENESIS.walletMasterSecret(), () -> 0),
+                new ReceiptQuorum(registry, () -> 0, ReceiptQuorum.COVERAGE_TIMEOUT));
+        RegistryServer server = startServer(routes, Role.REGISTRY, "127.0.0.1", new UploadBudget());
+        Path keyFile = Files.writeString(directory.resolve("owner.pem"), ownerKey.toPem());
+        var output = new StringWriter();
+
+        new CommandLine(new ProofCommand())
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(
+                        "--balance",
+                        "--private-key=" + keyFile,
+                        "--registry=" + getUri(server),
+                        "--ca=" + authorityFile);
+
+        assertThat(output.toString()).contains("verified: epoch=2 account=" + accountId + " equity=0.000035");
     }
 
     @Test
