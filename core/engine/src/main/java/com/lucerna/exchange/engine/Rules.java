@@ -54,6 +54,11 @@ public record Rules(int version) {
         return skipReservedIds(id) != id;
     }
 
+    /** An owner's quota of created keys refills with time. */
+    public boolean refillsKeyQuota() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean limitsAdminSequenceGap() {
         return version >= RulesVersion.V3;
     }
@@ -150,6 +155,11 @@ public record Rules(int version) {
 
     /** An isolated account gets a top-up only for an order that trades or rests, and returns it however the order ends. */
     public boolean returnsOrderMargin() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** At a stale index an isolated order takes its whole notional, and order margin returns in a market that is not live. */
+    public boolean movesOrderMarginWhileNotLive() {
         return version >= RulesVersion.V6;
     }
 
@@ -331,6 +341,26 @@ public record Rules(int version) {
 
     /** A closing order that can rest counts toward each position limit below its position's cost, unless it is reduce-only. */
     public boolean limitsRestingClosingOrders() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** A market keeps each past price until its stops have seen it. */
+    public boolean queuesPricesForStops() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** A batch removes the fired stops that rest although a trading state forbids them to trade. */
+    public boolean removesRestrictedStops() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** An order that would rest across a withheld order removes it. */
+    public boolean removesCrossedWithheldOrders() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** A query gives a time for a cancelled order that awaits its removal. */
+    public boolean reportsTimeOfPendingRemovals() {
         return version >= RulesVersion.V6;
     }
 
