@@ -408,6 +408,20 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
+    /** A stale mark defers only the decisions that depend on it, for as long as it is stale. Earlier rules pause all for a grace period. */
+    public boolean defersStaleDecisions() {
+        return version >= RulesVersion.V6;
+    }
+
+    /** A haircut takes a holder's net gain, first that of the markets whose deficits are not covered. */
+    public boolean ordersHaircutSources() {
+        return version >= RulesVersion.V6;
+    }
+
+    public boolean slidesInsuranceWindow() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean appliesHaircuts() {
         return version >= RulesVersion.V3;
     }
