@@ -8,10 +8,10 @@ State: fixed.
 
 **Cause.** The registry needed a majority of receipts or an answer from every operator, and a restore follows the loss of a majority's disks.
 
-**Fix.** `restore --accept-loss` gives each restored operator without a receipt a waiver, which its first receipt replaces. The registry counts a waiver toward the majority 15 s after it first sees it, so an operator that starts with a real receipt is heard first.
-Copying the source's receipt was rejected: a host that restores a backup has none.
+**Fix.** `declare-lost OPERATOR --accept-loss` lets the registry go on without that operator, once a majority has answered. The registry's alarm names the command.
 
-**Cost.** Suppose that the registry's replicas are on old disks too, and that the only operator with a later receipt is down and on a host where `restore` did not run. The registry then goes on without those entries, and could [pay a claim again](r6-late-03-waiver-pays-claim-twice.md), until that operator returns.
-A restore with every operator already had that risk if every receipt was lost.
+**Failed attempt.** `restore` gave each restored operator a waiver, which counted as a receipt after 15 s. A registry on old disks then [paid a claim again](r6-late-03-waiver-pays-claim-twice.md).
 
-**Tests.** `JournalConfirmationTest.restoredMajorityConfirmsTheJournalWithoutTheLostOperator`, `waiversLeaveTimeForAnOperatorWithAReceipt`, and `RestoreTest.waivesOnlyTheMissingReceiptsOfTheRestoredOperators`.
+**Cost.** Settlement waits for that command.
+
+**Test.** `JournalConfirmationTest.restoredMajorityConfirmsTheJournalOnceTheThirdOperatorIsDeclaredLost`.

@@ -1,13 +1,9 @@
-# After the restore of a majority, a registry on an old disk pays a claim twice
+**Fix.** The waivers are deleted, and no timeout confirms a journal. A backup holds its operator's receipt and copy of the journal, and `restore` returns those entries.
+While the running majority lacks receipts, the registry refuses and names the operators that have not answered. `declare-lost OPERATOR --accept-loss` gives one up, with the administrator's certificate.
 
-State: open.
+Paying only the claims that no later entry can have paid was rejected. Any append to an old journal keeps the absent operator's entries from returning.
 
-**Found by** a model tester, on real processes.
+**Cost.** After the restore of only a majority, a registry that has restarted needs one more command. A backup is larger by the copy of the journal.
+If the administrator gives up the only record of a payment, the wallet lacks that payment too, and the claim pays it once in the surviving journal.
 
-**How it showed.** Two operators lost their disks, the third's host was down, and the registry returned to a copy from before a claim. About 20 s after `restore --accept-loss --id 0,1`, it paid that claim again. `restore` had printed that no paid withdrawal is affected.
-
-**Cause.** [Waivers](r6-history-01-registry-closed-after-restore.md) count as a majority of receipts after 15 s, and a backup holds no receipt.
-
-**Not tried yet.** A receipt in each backup would cover the claims before that backup. A separate option for the waiver would make the remaining risk a choice. Without waivers the registry stays closed for good once an operator is lost with its key.
-
-**Test.** `JournalConfirmationTest.paysNoClaimAgainAfterTheRestoreOfAMajority`, which is expected to fail.
+**Tests.** `JournalConfirmationTest.paysNoClaimAgainAfterTheRestoreOfAMajority` and `restoredMajorityConfirmsTheJournalOnceTheThirdOperatorIsDeclaredLost`, and `RestoreTest.backupHoldsTheReceiptAndTheJournal`.

@@ -210,6 +210,16 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return findResource("keychanges" + readSuffix, KeyChanges.class).orElse(KeyChanges.NONE);
     }
 
+    /** Returns the operators without whose receipts the running majority cannot confirm the journal. An earlier release names none. */
+    public List<String> listAwaitedOperators() {
+        return findResource("awaitedoperators", String[].class).map(List::of).orElse(List.of());
+    }
+
+    /** Lets the registry go on without one of {@link #listAwaitedOperators}. The client needs the administrator's certificate. */
+    public void declareOperatorLost(String operatorName) {
+        client.postResource("lostoperators", List.of(operatorName), Map.class);
+    }
+
     /** Offers deposits from the exchange's logs to the next {@link #acceptLoss}. The client needs a replica's certificate. */
     public DepositLogs.JournalEnd postLoggedDeposits(List<Deposit> deposits) {
         return client.postResource("loggeddeposits", deposits, DepositLogs.JournalEnd.class);

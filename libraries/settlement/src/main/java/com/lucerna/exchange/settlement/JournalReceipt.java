@@ -21,12 +21,6 @@ public record JournalReceipt(
     /** A receipt that proves nothing. */
     public static final JournalReceipt NONE = new JournalReceipt(0, 0, 0, 0, 0, Digest.ZERO);
 
-    /**
-     * Stands for a receipt whose loss the administrator has accepted with {@code lucerna restore}. It proves nothing about the
-     * journal, and an earlier release treats it like {@link #NONE}.
-     */
-    public static final JournalReceipt WAIVED = new JournalReceipt(0, 0, -1, 0, 0, Digest.ZERO);
-
     /** Returns {@link #NONE} if {@code file} is missing or damaged. */
     public static JournalReceipt readFile(Path file) {
         try {

@@ -78,6 +78,14 @@ final class ConfirmingRoutes implements Routes {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
                 return registry.acceptLoss(RegistryRoutes.parseJson(body, CreditedDeposits.class));
             }
+            case "GET awaitedoperators" -> {
+                return confirmation.listAwaitedOperators();
+            }
+            case "POST lostoperators" -> {
+                checkRole(source, PeerIdentity.Role.ADMINISTRATOR);
+                List.of(RegistryRoutes.parseJson(body, String[].class)).forEach(confirmation::declareLost);
+                return Map.of();
+            }
             case "POST loggeddeposits" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
                 return registry.addLoggedDeposits(List.of(RegistryRoutes.parseJson(body, Deposit[].class)));

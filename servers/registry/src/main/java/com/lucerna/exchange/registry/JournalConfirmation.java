@@ -4,6 +4,8 @@ import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the journal that a leader started with is known to be complete. Every replica may be old, so only the
- * operators' evidence ends that check. The clock only limits waits, and delays the alarm and a restore's waiver. Thread-safe.
+ * operators' evidence ends that check. The clock only limits waits and delays the alarm. Thread-safe.
  */
 final class JournalConfirmation {
     private static final Logger LOGGER = LoggerFactory.getLogger(JournalConfirmation.class);
@@ -53,8 +56,8 @@ final class JournalConfirmation {
 
     private final Set<PeerIdentity> operatorsWithoutReceipt = new HashSet<>();
 
-    /** The time at which each restored operator first presented {@link JournalReceipt#WAIVED}. */
-    private final Map<PeerIdentity, Long> waiverTimesNs = new HashMap<>();
+    /** The operators whose receipts the administrator has given up. */
+    private final Set<String> lostNames = new HashSet<>();
 
     /** The operators whose last request for the clusters was followed by none for a receipt. */
     private final Set<PeerIdentity> clusterPollers = new HashSet<>();
@@ -92,9 +95,30 @@ final class JournalConfirmation {
     synchronized void addReceipt(PeerIdentity operator, JournalReceipt receipt) {
         if (stage != Stage.COMPLETE) {
             (isMigrated || receipt.verifyTag(secret) ? witnesses : operatorsWithoutReceipt).add(operator);
-            if (receipt.equals(JournalReceipt.WAIVED)) {
-                waiverTimesNs.putIfAbsent(operator, clock.nanoTime());
-            }
+        }
+    }
+
+    /** Returns the operators that the confirmation waits for although a majority has answered, because too few of those have a receipt. */
+    synchronized List<String> listAwaitedOperators() {
+        ClusterDescription cluster = findActiveCluster(registry.getClusters());
+        List<PeerIdentity> members = listMembers(cluster);
+        return hasEnoughWitnesses(cluster)
+                        || members.stream().filter(this::hasAnswered).count() < cluster.getMajorityCount()
+                ? List.of()
+                : members.stream()
+                        .filter(this::isAwaited)
+                        .map(PeerIdentity::formatCommonName)
+                        .toList();
+    }
+
+    /** Gives up the receipt of one of {@link #listAwaitedOperators}. The next leader needs a new declaration, because its journal may be older. */
+    synchronized void declareLost(String operatorName) {
+        if (listAwaitedOperators().contains(operatorName)) {
+            lostNames.add(operatorName);
+            LOGGER.warn("the administrator has given up the receipt of {}", operatorName);
+        } else if (!lostNames.contains(operatorName)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST, "the registry does not wait for operator=" + operatorName);
         }
     }
 
@@ -187,21 +211,19 @@ final class JournalConfirmation {
                 .orElseGet(history::getConfirmedCluster);
     }
 
-    /** Once every member has answered, no further receipt exists, as after a restore of all operators. */
+    /** Once every member has answered or is declared lost, no further receipt exists, as after a restore. */
     private boolean hasEnoughWitnesses(ClusterDescription cluster) {
         List<PeerIdentity> members = listMembers(cluster);
-        return members.stream()
-                                .filter(member -> witnesses.contains(member) || hasDueWaiver(member))
-                                .count()
-                        >= cluster.getMajorityCount()
-                || members.stream()
-                        .allMatch(member -> witnesses.contains(member) || operatorsWithoutReceipt.contains(member));
+        return members.stream().filter(witnesses::contains).count() >= cluster.getMajorityCount()
+                || members.stream().noneMatch(this::isAwaited);
     }
 
-    /** A waiver counts only after the time in which an operator that starts with it can present a later receipt. */
-    private boolean hasDueWaiver(PeerIdentity operator) {
-        Long timeNs = waiverTimesNs.get(operator);
-        return timeNs != null && clock.nanoTime() - timeNs >= START_TIMEOUT_NS;
+    private boolean isAwaited(PeerIdentity operator) {
+        return !hasAnswered(operator) && !lostNames.contains(operator.formatCommonName());
+    }
+
+    private boolean hasAnswered(PeerIdentity operator) {
+        return witnesses.contains(operator) || operatorsWithoutReceipt.contains(operator);
     }
 
     static List<PeerIdentity> listMembers(ClusterDescription cluster) {
@@ -231,8 +253,11 @@ final class JournalConfirmation {
                                 .filter(member -> !witnesses.contains(member))
                                 .map(PeerIdentity::formatCommonName)
                                 .toList();
+        String remedy = listAwaitedOperators().stream()
+                .map(name -> ". If the disk of " + name + " is lost for good, run 'lucerna declare-lost " + name + "'")
+                .collect(Collectors.joining());
         return describeLostDeposits()
                 .orElse("the registry's journal is not confirmed since its leader started: " + missingEvidence
-                        + ". Start the operators");
+                        + ". Start the operators" + remedy);
     }
 }

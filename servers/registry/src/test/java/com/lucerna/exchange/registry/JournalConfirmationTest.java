@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,44 +111,42 @@ class JournalConfirmationTest {
     }
 
     @Test
-    void restoredMajorityConfirmsTheJournalWithoutTheLostOperator() {
-        presentReceipt(1, 0, JournalReceipt.WAIVED);
+    void restoredMajorityConfirmsTheJournalOnceTheThirdOperatorIsDeclaredLost() {
+        List<String> lost = List.of("operator-1-2");
+        var administrator = new X500Principal("CN=administrator-0-0");
+        presentReceipt(1, 0, JournalReceipt.NONE);
+        RegistryFixture.assertRefused(
+                RefusalCode.INVALID_REQUEST, () -> sendRequest(administrator, "POST", "lostoperators", lost));
         presentReceipt(1, 1, JournalReceipt.NONE);
         pollDeposits(1, 1);
-        assertClaimRefused("not confirmed");
+        assertThat(sendRequest(TRADER, "GET", "awaitedoperators", Map.of())).isEqualTo(lost);
+        for (Object source : List.of(TRADER, createOperator(1, 0))) {
+            RegistryFixture.assertRefused(
+                    RefusalCode.UNAUTHORIZED, () -> sendRequest(source, "POST", "lostoperators", lost));
+        }
+        assertClaimRefused("lucerna declare-lost operator-1-2");
 
-        assertThat(presentReceipt(1, 1, JournalReceipt.WAIVED)).isEqualTo(receipt);
+        sendRequest(administrator, "POST", "lostoperators", lost);
+
+        assertThat(presentReceipt(1, 1, JournalReceipt.NONE)).isEqualTo(receipt);
         assertThat(claimWithdrawal()).isEqualTo(100);
     }
 
     /** Operator 2 has the receipt that covers the first payment, and is down. */
     @Test
-    @ExpectedFailure(bug = "r6-late-03-waiver-pays-claim-twice", message = "amount of the repeated claim")
     void paysNoClaimAgainAfterTheRestoreOfAMajority() {
         confirmByOperators(receipt);
         assertThat(claimWithdrawal()).isEqualTo(100);
         restartAt(receipt);
 
-        presentReceipt(1, 0, JournalReceipt.WAIVED);
-        presentReceipt(1, 1, JournalReceipt.WAIVED);
+        presentReceipt(1, 0, JournalReceipt.NONE);
+        presentReceipt(1, 1, JournalReceipt.NONE);
         pollDeposits(1, 1);
+        nowNs += TimeUnit.DAYS.toNanos(365);
 
         assertThat(confirmation.hasReached(JournalConfirmation.Stage.COMPLETE) ? claimWithdrawal() : 0)
                 .as("amount of the repeated claim")
                 .isZero();
-    }
-
-    @Test
-    void waiversLeaveTimeForAnOperatorWithAReceipt() {
-        var waiting = new JournalConfirmation(registry, GENESIS.walletMasterSecret(), () -> nowNs);
-        for (int id = 0; id < 2; id++) {
-            waiting.addReceipt(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, id), JournalReceipt.WAIVED);
-        }
-
-        nowNs += TimeUnit.SECONDS.toNanos(14);
-        assertThat(waiting.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)).isFalse();
-        nowNs += TimeUnit.SECONDS.toNanos(1);
-        assertThat(waiting.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)).isTrue();
     }
 
     @Test

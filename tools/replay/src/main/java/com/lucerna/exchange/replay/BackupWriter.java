@@ -2,6 +2,7 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ final class BackupWriter {
             HistoryCopier.copyHistory(
                     history, backup, "backup", OfflineCommand.loadLogSettings(deployment), Long.MAX_VALUE, null);
             source.findHistoryId().ifPresent(backup::saveHistoryId);
+            ReceiptFile.copyFiles(source.logDirectory(), backup.logDirectory());
             DataLocation.markBackupComplete(directory, history.getExchangeId(), source.generation());
             OfflineCommand.reportDamage(history, out);
             return "snapshot_epoch="

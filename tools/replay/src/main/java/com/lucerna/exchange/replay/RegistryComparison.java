@@ -14,8 +14,9 @@ import com.lucerna.exchange.settlement.RegistryStatus;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a restore from trusting an old registry, which would reuse deposit numbers and know too early a last checkpoint. */
@@ -23,24 +24,21 @@ final class RegistryComparison {
     private RegistryComparison() {}
 
     /**
-     * Presents the receipt of every operator on this host, which returns the entries that the registry has lost. It throws if the
-     * registry still lacks some.
+     * Presents the receipt of every operator on this host and that of {@code backup}, which returns the entries that the registry has
+     * lost. It throws if the registry still lacks some.
      */
-    static void presentReceipts(Deployment deployment, Registry registry) {
-        List<Path> directories = new ArrayList<>();
-        for (int generation : deployment.listGenerations().reversed()) {
-            for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
-                String name = Deployment.getOperatorName(generation, id);
-                Path directory = deployment.getDataDirectory(name);
-                // Only the holder of a certificate may send more than a few entries.
-                if (!tryPresentReceipt(registry, directory) && Files.exists(deployment.getTlsKeyFile(name))) {
-                    try (HttpRegistry client = HttpRegistry.createClient(deployment, name)) {
-                        tryPresentReceipt(client, directory);
-                    }
-                }
-                directories.add(directory);
-            }
-        }
+    static void presentReceipts(Deployment deployment, Registry registry, DataLocation backup) {
+        List<String> names = deployment.listGenerations().reversed().stream()
+                .flatMap(generation -> IntStream.range(
+                                0,
+                                deployment.loadCluster(generation).operators().size())
+                        .mapToObj(id -> Deployment.getOperatorName(generation, id)))
+                .toList();
+        List<Path> directories = Stream.concat(
+                        names.stream().map(deployment::getDataDirectory), Stream.of(backup.logDirectory()))
+                .toList();
+        names.forEach(name -> returnEntries(deployment, registry, deployment.getDataDirectory(name), List.of(name)));
+        returnEntries(deployment, registry, backup.logDirectory(), names);
         try {
             directories.forEach(directory -> new ReceiptFile(registry, directory).presentReceipt());
         } catch (RegistryException e) {
@@ -48,6 +46,21 @@ final class RegistryComparison {
                     "the registry must run and hold all confirmed entries; if it has lost some, follow the runbook"
                             + " 'Registry has lost entries' first: " + e.getMessage(),
                     e);
+        }
+    }
+
+    /** Only the holder of a certificate may send more than a few entries. It uses the first of {@code operatorNames} whose key is here. */
+    private static void returnEntries(
+            Deployment deployment, Registry registry, Path directory, List<String> operatorNames) {
+        if (!tryPresentReceipt(registry, directory)) {
+            operatorNames.stream()
+                    .filter(name -> Files.exists(deployment.getTlsKeyFile(name)))
+                    .findFirst()
+                    .ifPresent(name -> {
+                        try (HttpRegistry client = HttpRegistry.createClient(deployment, name)) {
+                            tryPresentReceipt(client, directory);
+                        }
+                    });
         }
     }
 

@@ -88,7 +88,8 @@ public final class RestoreCommand extends OfflineCommand {
         PendingRestore.checkAbsent(deployment);
         CheckpointCertificate registered;
         try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
-            RegistryComparison.presentReceipts(deployment, registry);
+            // Any other kind of source has no receipt at that path.
+            RegistryComparison.presentReceipts(deployment, registry, DataLocation.locateBackup(Path.of(source), 0));
             registered = registry.findLatestCheckpoint().orElse(null);
         }
         Optional<ReplaySource> archive = archiveName == null
@@ -152,7 +153,7 @@ public final class RestoreCommand extends OfflineCommand {
                 source + " ends at position=" + state.getPosition() + " time=" + Instant.ofEpochMilli(state.getTimeMs())
                         + " epoch=" + state.getEpoch() + " generation=" + state.getGeneration(),
                 "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
-                        + " will be reused. Deposits are credited again from the registry. If the registry is on old disks too, restore every operator, or a claim can be paid again.",
+                        + " will be reused. Deposits are credited again from the registry.",
                 "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals."
                         + " Gateways refuse the keys whose revocation the registry or a log on this host has recorded.");
         out.println(summary);

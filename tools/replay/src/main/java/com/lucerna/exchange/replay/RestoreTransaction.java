@@ -79,11 +79,6 @@ final class RestoreTransaction implements AutoCloseable {
                 .toList();
         directories.forEach(this::lockDirectory);
         directories.forEach(directory -> installFiles(directory, pending.archiveName()));
-        // The registry would otherwise wait for every operator, of which one may be lost for good.
-        deployment.listGenerations().stream()
-                .flatMap(this::listDataDirectories)
-                .filter(directories::contains)
-                .forEach(ReceiptFile::waiveMissingReceipt);
         pending.history().saveHistory(deployment);
         retireEarlierClusters(directories);
         DurableFiles.deleteFile(PendingRestore.getFile(deployment));

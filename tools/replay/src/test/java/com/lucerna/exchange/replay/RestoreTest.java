@@ -171,7 +171,7 @@ class RestoreTest {
     }
 
     @Test
-    void waivesOnlyTheMissingReceiptsOfTheRestoredOperators() throws IOException {
+    void keepsTheReceiptsAndInventsNone() throws IOException {
         var kept = new JournalReceipt(0, 5, 1, 0, 0, Digest.ZERO);
         Files.writeString(
                 source.logDirectory().resolve("registry-receipt.json"), RegistryJson.MAPPER.writeValueAsString(kept));
@@ -185,7 +185,21 @@ class RestoreTest {
         assertThat(Stream.of("operator-1-0", "operator-1-1", "operator-1-2", "gateway-0")
                         .map(name -> JournalReceipt.readFile(
                                 exchange.deployment.getDataDirectory(name).resolve("registry-receipt.json"))))
-                .containsExactly(kept, JournalReceipt.WAIVED, JournalReceipt.NONE, JournalReceipt.NONE);
+                .containsExactly(kept, JournalReceipt.NONE, JournalReceipt.NONE, JournalReceipt.NONE);
+    }
+
+    @Test
+    void backupHoldsTheReceiptAndTheJournal(@TempDir Path backupParent) throws IOException {
+        List<String> names = List.of("registry-receipt.json", "registry-journal");
+        for (String name : names) {
+            Files.writeString(source.logDirectory().resolve(name), name);
+        }
+        Path backup = backupParent.resolve("backup");
+
+        new BackupWriter(exchange.deployment, source, null, new PrintWriter(Writer.nullWriter())).writeBackup(backup);
+
+        Path directory = DataLocation.locateBackup(backup, 1).logDirectory();
+        names.forEach(name -> assertThat(directory.resolve(name)).hasContent(name));
     }
 
     @Test

@@ -14,6 +14,7 @@ import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationEncoder;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "declare-lost",
         description =
-                "Lets the operators that wait for a missing operator or gateway recover without it, or prune their log without the archives. Without --accept-loss it only reports what may be lost.")
+                "Lets the operators that wait for a missing operator or gateway recover without it, or prune their log without the archives, or lets the registry go on without an operator's receipt. Without --accept-loss it only reports what may be lost.")
 public final class DeclareLostCommand implements Subcommand, Runnable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -65,8 +66,8 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                 StatusClient.COMMAND_TIMEOUT);
         List<Node> waitingOperators = listWaitingOperators(initialStatuses);
         if (waitingOperators.isEmpty()) {
-            throw new UserInputException("no running operator waits for server=" + serverName
-                    + "; 'lucerna cluster status' names the servers that they wait for");
+            declareLostToRegistry(deployment);
+            return;
         }
         if (!declaration.areArchivesLost()) {
             try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
@@ -106,6 +107,33 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
         }
         System.out.println("declared " + serverName + " lost for "
                 + (declaration.areArchivesLost() ? "" : "the present recovery of ") + waitingNames);
+    }
+
+    /** The registry waits for an operator while the running majority lacks receipts, as after a restore. */
+    private void declareLostToRegistry(Deployment deployment) {
+        if (!listOperatorsAwaitedByRegistry(deployment).contains(serverName)) {
+            throw new UserInputException("no running operator waits for server=" + serverName
+                    + ", nor does a running registry; 'lucerna cluster status' names the servers that they wait for");
+        }
+        if (!isLossAccepted) {
+            throw new UserInputException("if the registry's disks were put back to an earlier state, only " + serverName
+                    + " can show that. Without it, wallets stay at that state, and the claims since then can be repeated; start "
+                    + serverName + " if you can, or repeat with --accept-loss");
+        }
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment, Deployment.ADMINISTRATOR_NAME)) {
+            registry.declareOperatorLost(serverName);
+        } catch (RegistryException e) {
+            throw new UserInputException(String.valueOf(e.getMessage()), e);
+        }
+        System.out.println("declared " + serverName + " lost for the present confirmation of the registry's journal");
+    }
+
+    private static List<String> listOperatorsAwaitedByRegistry(Deployment deployment) {
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            return registry.listAwaitedOperators();
+        } catch (RegistryUnavailableException _) {
+            return List.of();
+        }
     }
 
     private LossDeclaration parseDeclaration() {

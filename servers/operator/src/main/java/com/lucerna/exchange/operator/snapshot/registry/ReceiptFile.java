@@ -9,9 +9,11 @@ import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ public final class ReceiptFile {
     public static final String NAME_PREFIX = "registry-";
 
     private static final String FILE_NAME = NAME_PREFIX + "receipt.json";
+    private static final String JOURNAL_NAME = NAME_PREFIX + "journal";
 
     /** A registry that has lost entries gets them again after this many renewals, because its disks may have changed. */
     private static final int FAILURES_PER_UPLOAD = 25;
@@ -47,7 +50,7 @@ public final class ReceiptFile {
         this.lossListener = lossListener;
         this.registry = registry;
         file = dataDirectory.resolve(FILE_NAME);
-        journal = new JournalCopy(registry, dataDirectory.resolve(NAME_PREFIX + "journal"));
+        journal = new JournalCopy(registry, dataDirectory.resolve(JOURNAL_NAME));
     }
 
     /**
@@ -82,16 +85,21 @@ public final class ReceiptFile {
         var _ = exchangeReceipt(JournalReceipt.readFile(file));
     }
 
-    /** Stores {@link JournalReceipt#WAIVED} unless {@code dataDirectory} has a receipt. The next receipt replaces it. */
-    public static void waiveMissingReceipt(Path dataDirectory) {
-        Path file = dataDirectory.resolve(FILE_NAME);
-        if (JournalReceipt.readFile(file).equals(JournalReceipt.NONE)) {
-            DurableFiles.replaceFile(file, formatReceipt(JournalReceipt.WAIVED), DurableFiles.Access.PUBLIC);
+    /** Copies the receipt and the journal of an operator that may be running. The journal comes last, so it covers the receipt. */
+    public static void copyFiles(Path dataDirectory, Path targetDirectory) {
+        try {
+            for (String name : List.of(FILE_NAME, JOURNAL_NAME)) {
+                if (Files.exists(dataDirectory.resolve(name))) {
+                    Path copy = Files.copy(dataDirectory.resolve(name), targetDirectory.resolve(name));
+                    try (FileChannel channel = FileChannel.open(copy, StandardOpenOption.WRITE)) {
+                        channel.force(true);
+                    }
+                }
+            }
+            DurableFiles.syncDirectory(targetDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot copy the receipts of directory=" + dataDirectory, e);
         }
-    }
-
-    private static String formatReceipt(JournalReceipt receipt) {
-        return "%-512s".formatted(RegistryJson.MAPPER.writeValueAsString(receipt));
     }
 
     /** Returns whether {@code receipt} may be presented. */
@@ -142,7 +150,7 @@ public final class ReceiptFile {
 
     /** Overwrites one sector in place, because a rename or a truncation would delay the syncs of the log on this disk. */
     private void saveReceipt(JournalReceipt current) throws IOException {
-        String text = formatReceipt(current);
+        String text = "%-512s".formatted(RegistryJson.MAPPER.writeValueAsString(current));
         if (Files.exists(file)) {
             Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
         } else {
