@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,6 +21,24 @@ public final class MarginWaiverSearch {
     private static final int MAX_RECORDED_CHECK_COUNT = 1 << 16;
 
     private record Check(long position, int accountId, int marketId, long exposureLots) {}
+
+    /**
+     * A stale cache passed consecutive checks of one account, most likely from its first. The {@code cost} is 2 for each such run,
+     * and 3 for each run that follows a rejection of its account.
+     */
+    private record Hypothesis(List<Check> checks, int cost) {
+        static final Hypothesis EMPTY = new Hypothesis(List.of(), 0);
+        static final Comparator<Hypothesis> LIKELIEST_FIRST =
+                Comparator.comparingInt(Hypothesis::cost).thenComparingInt(hypothesis -> hypothesis.checks.size());
+
+        Hypothesis addCheck(Check check, boolean isNextOfAccount) {
+            boolean continuesRun =
+                    isNextOfAccount && checks.stream().anyMatch(waived -> waived.accountId == check.accountId);
+            return new Hypothesis(
+                    Stream.concat(checks.stream(), Stream.of(check)).toList(),
+                    cost + (continuesRun ? 0 : isNextOfAccount ? 2 : 3));
+        }
+    }
 
     /** Records the latest failed checks of one engine, the waived ones included. */
     private static final class Attempt implements MarginWaivers {
@@ -53,8 +73,8 @@ public final class MarginWaiverSearch {
     private List<Check> confirmedChecks = List.of();
 
     private long confirmedPosition = -1;
-    private List<Check> hypothesis = List.of();
-    private final Deque<List<Check>> pendingHypotheses = new ArrayDeque<>();
+    private Hypothesis hypothesis = Hypothesis.EMPTY;
+    private final List<Hypothesis> pendingHypotheses = new ArrayList<>();
     private int attemptCount;
     private Attempt attempt = new Attempt(List.of());
 
@@ -70,8 +90,8 @@ public final class MarginWaiverSearch {
      */
     public boolean reviseWaivers(long matchedPosition, long mismatchPosition) {
         if (matchedPosition == confirmedPosition
-                && !hypothesis.isEmpty()
-                && hypothesis.getLast().position > mismatchPosition) {
+                && !hypothesis.checks.isEmpty()
+                && hypothesis.checks.getLast().position > mismatchPosition) {
             // The hash that called for these waivers has not checked them.
             return false;
         }
@@ -81,7 +101,7 @@ public final class MarginWaiverSearch {
                     .filter(check -> check.position <= matchedPosition)
                     .toList();
             confirmedPosition = matchedPosition;
-            hypothesis = List.of();
+            hypothesis = Hypothesis.EMPTY;
             pendingHypotheses.clear();
             attemptCount = 0;
             if (confirmedChecks.size() < waivedChecks.size()) {
@@ -93,7 +113,7 @@ public final class MarginWaiverSearch {
         }
         if (attemptCount == MAX_ATTEMPT_COUNT || pendingHypotheses.isEmpty()) {
             attemptCount = attemptCount == 0 ? 0 : MAX_ATTEMPT_COUNT;
-            hypothesis = List.of();
+            hypothesis = Hypothesis.EMPTY;
             return false;
         }
         attemptCount++;
@@ -101,27 +121,19 @@ public final class MarginWaiverSearch {
         return true;
     }
 
-    /** A stale cache passed consecutive checks of one account, so the next check of the last waived account is tried first. */
     private void addHypotheses(List<Check> candidates) {
-        List<Check> remaining = new ArrayList<>(candidates);
-        candidates.stream()
-                .filter(check -> !hypothesis.isEmpty() && check.accountId == hypothesis.getLast().accountId)
-                .findFirst()
-                .ifPresent(check -> {
-                    remaining.remove(check);
-                    pendingHypotheses.addFirst(extendHypothesis(check));
-                });
-        remaining.stream()
-                .distinct()
-                .limit(MAX_ATTEMPT_COUNT)
-                .forEach(check -> pendingHypotheses.addLast(extendHypothesis(check)));
-    }
-
-    private List<Check> extendHypothesis(Check check) {
-        return Stream.concat(hypothesis.stream(), Stream.of(check)).toList();
+        Set<Integer> seenAccountIds = new HashSet<>();
+        for (Check check : new LinkedHashSet<>(candidates)) {
+            pendingHypotheses.add(hypothesis.addCheck(check, seenAccountIds.add(check.accountId)));
+        }
+        pendingHypotheses.sort(Hypothesis.LIKELIEST_FIRST);
+        pendingHypotheses
+                .subList(Math.min(MAX_ATTEMPT_COUNT, pendingHypotheses.size()), pendingHypotheses.size())
+                .clear();
     }
 
     private List<Check> listWaivedChecks() {
-        return Stream.concat(confirmedChecks.stream(), hypothesis.stream()).toList();
+        return Stream.concat(confirmedChecks.stream(), hypothesis.checks.stream())
+                .toList();
     }
 }

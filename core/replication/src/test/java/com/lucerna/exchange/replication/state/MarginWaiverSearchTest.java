@@ -6,9 +6,12 @@ import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each position of these logs has one failed check, of the account {@code position % ACCOUNT_COUNT}. */
 final class MarginWaiverSearchTest {
@@ -71,19 +74,33 @@ final class MarginWaiverSearchTest {
         assertThat(replayLog(20)).isEmpty();
     }
 
+    @ParameterizedTest(name = "rejectionCount={0} isSameAccount={1} waiverCount={2}")
+    @CsvSource({"11, false, 1", "5000, false, 20", "25, true, 1", "0, true, 60"})
+    void findsARunAfterRejections(int rejectionCount, boolean isSameAccount, int waiverCount) {
+        assertFindsRun(rejectionCount, waiverCount, position -> isSameAccount || position > rejectionCount ? 4 : 5);
+    }
+
     @Test
     @ExpectedFailure(bug = "r6-recovery-02-rejections-defeat-waiver-search", message = "whether the search goes on")
-    void findsOneWaiverAfterElevenRejectionsOfAnotherAccount() {
+    void findsOneWaiverAfterRejectionsOfManyAccounts() {
+        assertFindsRun(MarginWaiverSearch.MAX_ATTEMPT_COUNT, 1, position -> position);
+    }
+
+    /** The log has one hash, at its end. */
+    private void assertFindsRun(int rejectionCount, int waiverCount, IntUnaryOperator getAccountId) {
+        int lastPosition = rejectionCount + waiverCount;
+        List<Integer> expectedPositions =
+                IntStream.rangeClosed(rejectionCount + 1, lastPosition).boxed().toList();
         while (true) {
             MarginWaivers waivers = search.startAttempt();
-            List<Integer> waivedPositions = IntStream.rangeClosed(1, 12)
-                    .filter(position -> waivers.isWaived(position, position == 12 ? 4 : 5, 1, 100))
+            List<Integer> waivedPositions = IntStream.rangeClosed(1, lastPosition)
+                    .filter(position -> waivers.isWaived(position, getAccountId.applyAsInt(position), 1, 100))
                     .boxed()
                     .toList();
-            if (waivedPositions.equals(List.of(12))) {
+            if (waivedPositions.equals(expectedPositions)) {
                 return;
             }
-            assertThat(search.reviseWaivers(0, 12))
+            assertThat(search.reviseWaivers(0, lastPosition))
                     .as("whether the search goes on")
                     .isTrue();
         }
