@@ -663,6 +663,10 @@
     <field name="cash" id="5" type="int64"/>
     <field name="timeMs" id="6" type="int64"/>
     <field name="isolatedCash" id="7" type="OptionalInt64" sinceVersion="4"/>
+    <field name="isolatedMarketId" id="8" type="OptionalInt32" sinceVersion="5" description="The market of the isolated position whose cash changed, which the next fields describe; otherwise 0"/>
+    <field name="positionLots" id="9" type="OptionalInt64" sinceVersion="5"/>
+    <field name="positionCost" id="10" type="OptionalInt64" sinceVersion="5"/>
+    <field name="positionCash" id="11" type="OptionalInt64" sinceVersion="5"/>
   </sbe:message>
 
   <!-- amount has moved to the market's isolated position, which leaves cash unchanged. The other fields are the values after

@@ -15,6 +15,7 @@ final class AccountUpdates {
     private static final long BURST_DELAY_MS = 2;
 
     private static final long MIN_INTERVAL_MS = 50;
+    private static final String REPEAT_REASON = "ADJUSTMENT";
 
     /** The account's cash after an event, and the event's reason and time. */
     record Balance(String reason, long cash, long isolatedCash, long change, long timeMs) {}
@@ -22,10 +23,19 @@ final class AccountUpdates {
     private final String quoteAsset;
     private final ObjLongConsumer<ObjectNode> publisher;
     private final Map<Integer, ObjectNode> positionsByMarketId = new LinkedHashMap<>();
+
+    /** Positions that were sent too soon after another event to start a socket read, and are therefore sent again. */
+    private final Map<Integer, ObjectNode> repeatedPositionsByMarketId = new LinkedHashMap<>();
+
     private Balance latestBalance = new Balance("", 0, 0, 0, 0);
     private String pendingReason = "";
     private ObjLongConsumer<Runnable> scheduler = (action, _) -> action.run();
     private boolean isScheduled;
+
+    /** Whether the last event is less than {@link #MIN_INTERVAL_MS} old. */
+    private boolean hasRecentEvent;
+
+    private long eventCount;
 
     /** {@code publisher} takes an event's fields and time. */
     AccountUpdates(String quoteAsset, ObjLongConsumer<ObjectNode> publisher) {
@@ -45,41 +55,62 @@ final class AccountUpdates {
         }
         positionsByMarketId.put(marketId, position);
         latestBalance = balance;
-        scheduleFlush(BURST_DELAY_MS);
+        if (!isScheduled) {
+            scheduleFlush(BURST_DELAY_MS);
+        }
     }
 
-    /** A change of cash with an amount is neither merged nor delayed. */
-    void publishBalance(Balance balance) {
+    /** A change of cash with an amount is neither merged nor delayed. {@code positions} are those that it changed, by market id. */
+    void publishBalance(Balance balance, Map<Integer, ObjectNode> positions) {
         flushPositions();
-        publishUpdate(balance.reason(), balance);
-        scheduleFlush(MIN_INTERVAL_MS);
+        latestBalance = new Balance(REPEAT_REASON, balance.cash(), balance.isolatedCash(), 0, balance.timeMs());
+        publishUpdate(balance.reason(), balance, positions);
     }
 
     void flushPositions() {
         if (!positionsByMarketId.isEmpty()) {
-            publishUpdate(pendingReason, latestBalance);
+            publishPositions(pendingReason);
         }
     }
 
+    private void publishPositions(String reason) {
+        Map<Integer, ObjectNode> positions = new LinkedHashMap<>(positionsByMarketId);
+        positionsByMarketId.clear();
+        publishUpdate(reason, latestBalance, positions);
+    }
+
+    /** An event within {@code delayMs} cancels this flush, and schedules another. */
     private void scheduleFlush(long delayMs) {
-        if (!isScheduled) {
-            isScheduled = true;
-            scheduler.accept(this::runFlush, delayMs);
-        }
+        isScheduled = true;
+        long expectedEventCount = eventCount;
+        scheduler.accept(
+                () -> {
+                    if (eventCount == expectedEventCount) {
+                        runFlush();
+                    }
+                },
+                delayMs);
     }
 
     private void runFlush() {
         isScheduled = false;
+        hasRecentEvent = false;
+        String reason = positionsByMarketId.isEmpty() ? REPEAT_REASON : pendingReason;
+        repeatedPositionsByMarketId.forEach(positionsByMarketId::putIfAbsent);
+        repeatedPositionsByMarketId.clear();
         if (!positionsByMarketId.isEmpty()) {
-            flushPositions();
-            scheduleFlush(MIN_INTERVAL_MS);
+            publishPositions(reason);
         }
     }
 
-    private void publishUpdate(String reason, Balance balance) {
+    private void publishUpdate(String reason, Balance balance, Map<Integer, ObjectNode> positions) {
+        if (hasRecentEvent) {
+            repeatedPositionsByMarketId.putAll(positions);
+        }
+        hasRecentEvent = true;
+        eventCount++;
         ObjectNode fields =
-                Json.createObject().put("m", reason).set("P", Json.createArray(positionsByMarketId.values().stream()));
-        positionsByMarketId.clear();
+                Json.createObject().put("m", reason).set("P", Json.createArray(positions.values().stream()));
         fields.putArray("B")
                 .addObject()
                 .put("a", quoteAsset)
@@ -87,5 +118,6 @@ final class AccountUpdates {
                 .put("cw", Json.formatCash(balance.cash() - balance.isolatedCash()))
                 .put("bc", Json.formatCash(balance.change()));
         publisher.accept(fields, balance.timeMs());
+        scheduleFlush(MIN_INTERVAL_MS);
     }
 }

@@ -133,7 +133,7 @@ public final class UserStream {
             }
             case BalanceEventDecoder.TEMPLATE_ID -> {
                 BalanceEventDecoder balance = Messages.wrapDecoder(new BalanceEventDecoder(), event, 0);
-                enqueueEvent(0, () -> handleBalance(balance));
+                enqueueEvent(balance.isolatedMarketId(), () -> handleBalance(balance));
             }
             default -> {}
         }
@@ -302,8 +302,19 @@ public final class UserStream {
             default -> "INSURANCE_CLEAR";
         };
         marginCalls.invalidateReading();
+        int marketId = event.isolatedMarketId();
         accountUpdates.publishBalance(
-                new AccountUpdates.Balance(reason, event.cash(), event.isolatedCash(), event.amount(), event.timeMs()));
+                new AccountUpdates.Balance(reason, event.cash(), event.isolatedCash(), event.amount(), event.timeMs()),
+                marketId == 0
+                        ? Map.of()
+                        : Map.of(
+                                marketId,
+                                formatChangedPosition(
+                                        catalog.getMarket(marketId),
+                                        event.positionLots(),
+                                        event.positionCost(),
+                                        MarginMode.ISOLATED,
+                                        event.positionCash())));
     }
 
     private void publishOrder(OrderState order, String executionType, @Nullable Fill fill) {

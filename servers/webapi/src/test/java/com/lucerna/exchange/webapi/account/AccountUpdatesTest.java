@@ -2,11 +2,11 @@ package com.lucerna.exchange.webapi.account;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.webapi.call.Json;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,7 @@ class AccountUpdatesTest {
     @Test
     void publishesEarlierPositionsBeforeAChangeOfCash() {
         addPosition(1, "ORDER", 1);
-        updates.publishBalance(new AccountUpdates.Balance("DEPOSIT", 9, 0, 8, 0));
+        updates.publishBalance(new AccountUpdates.Balance("DEPOSIT", 9, 0, 8, 0), Map.of());
         tasks.remove().run();
 
         assertThat(events).containsExactly("ORDER [1] 0.000001", "DEPOSIT [] 0.000009");
@@ -65,11 +65,10 @@ class AccountUpdatesTest {
 
     /** No task runs between these events, so a client can get them in one socket read. */
     @Test
-    @ExpectedFailure(bug = "r6-ids-05-watched-position-survives-liquidation", message = "first event of the last read")
     void startsTheLastReadOfALiquidationWithTheClosedPosition() {
         for (long size : new long[] {4, 0}) {
             addPosition(1, "ORDER", size);
-            updates.publishBalance(new AccountUpdates.Balance("INSURANCE_CLEAR", 0, 0, 1, 0));
+            updates.publishBalance(new AccountUpdates.Balance("INSURANCE_CLEAR", 0, 0, 1, 0), Map.of());
         }
         List<String> lastRead = List.copyOf(events);
         while (!tasks.isEmpty()) {
@@ -79,6 +78,25 @@ class AccountUpdatesTest {
         }
 
         assertThat(lastRead.getFirst()).as("first event of the last read").contains("[0]");
+    }
+
+    @Test
+    void repeatsThePositionsOfAFundingInSeveralMarketsWithTheLatestCash() {
+        for (int marketId = 1; marketId <= 3; marketId++) {
+            updates.publishBalance(
+                    new AccountUpdates.Balance("FUNDING_FEE", marketId, 0, 1, 0),
+                    Map.of(marketId, Json.createObject().put("pa", Integer.toString(marketId))));
+        }
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+
+        assertThat(events)
+                .containsExactly(
+                        "FUNDING_FEE [1] 0.000001",
+                        "FUNDING_FEE [2] 0.000002",
+                        "FUNDING_FEE [3] 0.000003",
+                        "ADJUSTMENT [2, 3] 0.000003");
     }
 
     /** {@code value} is both the position's size and the cash. */

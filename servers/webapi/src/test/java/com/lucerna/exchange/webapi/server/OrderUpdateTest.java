@@ -146,7 +146,6 @@ class OrderUpdateTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-reports-02-isolated-funding-omits-position", message = "isolated wallets after funding")
     void reportsAnIsolatedPositionThatPaysFunding() throws IOException {
         fixture.runOnShard(
                 () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new FillEventEncoder())
@@ -169,7 +168,11 @@ class OrderUpdateTest {
                         .marketId(1)
                         .reason(BalanceReason.FUNDING)
                         .amount(-1_000_000)
-                        .isolatedCash(2_000_000)));
+                        .isolatedCash(2_000_000)
+                        .isolatedMarketId(1)
+                        .positionLots(1)
+                        .positionCost(5_000_000)
+                        .positionCash(2_000_000)));
 
         assertThat(socket.readMessage().findValuesAsString("iw"))
                 .as("isolated wallets after funding")

@@ -211,16 +211,21 @@ final class EventWriter {
 
     void emitBalanceEvent(Account changedAccount, int marketId, BalanceReason reason, long amount) {
         Account account = changedAccount.getHolder();
-        emitRecord(
-                OutputRecord.ROUTE_ACCOUNT,
-                account.id,
-                beginMessage(new BalanceEventEncoder())
-                        .sequence(++account.sequence)
-                        .marketId(marketId)
-                        .reason(reason)
-                        .amount(amount)
-                        .cash(account.computeTotalCash())
-                        .isolatedCash(account.computeTotalCash() - account.cash)
-                        .timeMs(state.nowMs));
+        BalanceEventEncoder event = beginMessage(new BalanceEventEncoder())
+                .sequence(++account.sequence)
+                .marketId(marketId)
+                .reason(reason)
+                .amount(amount)
+                .cash(account.computeTotalCash())
+                .isolatedCash(account.computeTotalCash() - account.cash)
+                .timeMs(state.nowMs);
+        account.marginSettings.values().stream()
+                .filter(setting -> setting.isolated.equals(changedAccount))
+                .map(setting -> changedAccount.getPosition(setting.market))
+                .forEach(position -> event.isolatedMarketId(position.market.id)
+                        .positionLots(position.lots)
+                        .positionCost(position.cost)
+                        .positionCash(changedAccount.cash));
+        emitRecord(OutputRecord.ROUTE_ACCOUNT, account.id, event);
     }
 }

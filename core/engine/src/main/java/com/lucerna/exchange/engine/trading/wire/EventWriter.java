@@ -325,7 +325,8 @@ public final class EventWriter {
     }
 
     public void emitBalanceEvent(long account, int marketId, BalanceReason reason, long amount) {
-        int holderId = settings.getHolderId(AccountRecord.ACCOUNT_ID.get(account));
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        int holderId = settings.getHolderId(accountId);
         beginMessage(balanceEvent, OutputRecord.ROUTE_ACCOUNT, holderId)
                 .sequence(takeAccountSequence(state.accounts.getAccount(holderId)))
                 .marketId(marketId)
@@ -334,6 +335,17 @@ public final class EventWriter {
                 .cash(state.accounts.getTotalCash(holderId))
                 .isolatedCash(settings.getIsolatedCash(holderId))
                 .timeMs(GlobalRecord.TIME_MS.get(global));
+        if (accountId == holderId) {
+            balanceEvent.isolatedMarketId(0).positionLots(0).positionCost(0).positionCash(0);
+            return;
+        }
+        int isolatedMarketId = MarginSettingRecord.MARKET_ID.get(settings.getIsolatedSetting(accountId));
+        long position = state.accounts.getPosition(accountId, isolatedMarketId);
+        balanceEvent
+                .isolatedMarketId(isolatedMarketId)
+                .positionLots(PositionRecord.LOTS.get(position))
+                .positionCost(PositionRecord.COST.get(position))
+                .positionCash(AccountRecord.CASH.get(account));
     }
 
     public void emitPriceEvent(Market market) {
