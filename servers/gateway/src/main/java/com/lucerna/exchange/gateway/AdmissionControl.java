@@ -162,12 +162,12 @@ final class AdmissionControl {
 
     /** Returns whether the absence of a leader has outlasted any failover or handoff. */
     boolean isMajorityLost() {
-        return cluster.getLeaderSilenceNs() >= holdTimeoutNs;
+        return cluster.getLeaderSilenceNs() >= cluster.raiseToDistance(holdTimeoutNs);
     }
 
     /** Returns the refusal for what has waited too long. A congested link or a leadership transfer is no lost majority. */
     RefusalReason getNoLeaderReason() {
-        return cluster.getMajoritySilenceNs() < holdTimeoutNs / 2
+        return cluster.getMajoritySilenceNs() < cluster.raiseToDistance(holdTimeoutNs) / 2
                 ? RefusalReason.OVERLOADED
                 : RefusalReason.NO_MAJORITY;
     }
@@ -178,7 +178,7 @@ final class AdmissionControl {
      */
     boolean isHoldExpired(long receiveTimeNs, long nowNs) {
         return isMajorityLost()
-                || (nowNs - receiveTimeNs >= holdTimeoutNs
+                || (nowNs - receiveTimeNs >= cluster.raiseToDistance(holdTimeoutNs)
                         && cluster.findLeader() == null
                         && cluster.getMajoritySilenceNs() >= OperatorLink.SILENCE_THRESHOLD_NS);
     }
@@ -203,7 +203,7 @@ final class AdmissionControl {
         return isNormal
                         && (overload.shouldRefuse(
                                         client.getBudget().unansweredCount().get(), nowNs)
-                                || sender.getQueueDelayNs(nowNs) > maxQueueDelayNs)
+                                || sender.getQueueDelayNs(nowNs) > cluster.raiseToDistance(maxQueueDelayNs))
                 ? RefusalReason.OVERLOADED
                 : null;
     }

@@ -146,6 +146,11 @@ final class InputQueue {
         return buffer.getShort(getOffset(position) + STATE_OFFSET);
     }
 
+    boolean awaitsOutput(long position) {
+        short state = getState(position);
+        return state == AWAITING_RESULTS || state == AWAITING_LOGIN;
+    }
+
     void setState(long position, short state) {
         buffer.putShort(getOffset(position) + STATE_OFFSET, state);
     }

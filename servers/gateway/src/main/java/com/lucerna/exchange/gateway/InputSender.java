@@ -52,6 +52,9 @@ final class InputSender {
     private @Nullable OperatorLink lastLeader;
     private long sendPosition;
     private long neverSentPosition;
+    /** No entry before this position awaits an output. */
+    private long awaitedPosition;
+
     private long lastResendNs;
     private boolean isBarrierDue;
     private long barrierId = NO_BARRIER;
@@ -88,11 +91,15 @@ final class InputSender {
         return !queue.isEmpty() && queue.getState(queue.getHeadPosition()) == InputQueue.FENCE;
     }
 
-    /** Returns how long the present leader has had to answer the oldest input. */
+    /** Returns how long the present leader has had to answer the oldest input that awaits an output, and not only a barrier. */
     long getQueueDelayNs(long nowNs) {
-        return queue.isEmpty()
+        awaitedPosition = Math.max(awaitedPosition, queue.getHeadPosition());
+        while (awaitedPosition < queue.getTailPosition() && !queue.awaitsOutput(awaitedPosition)) {
+            awaitedPosition = queue.getNextPosition(awaitedPosition);
+        }
+        return awaitedPosition == queue.getTailPosition()
                 ? 0
-                : Math.min(nowNs - queue.getReceiveTimeNs(queue.getHeadPosition()), nowNs - lastResendNs);
+                : Math.min(nowNs - queue.getReceiveTimeNs(awaitedPosition), nowNs - lastResendNs);
     }
 
     void resendAll(long nowNs) {
@@ -128,10 +135,13 @@ final class InputSender {
         neverSentPosition = Math.max(neverSentPosition, sendPosition);
         if (isBarrierDue) {
             isBarrierDue = false;
-            barrierId = - ++barrierCount;
             lastBarrierNs = nowNs;
-            barrierQueuePosition = sendPosition;
-            barrierReleasedPosition = cluster.getReleasedPosition();
+            // A repeat keeps its id, so that a reply still counts if every reply takes longer than the timeout.
+            if (barrierId == NO_BARRIER) {
+                barrierId = - ++barrierCount;
+                barrierQueuePosition = sendPosition;
+                barrierReleasedPosition = cluster.getReleasedPosition();
+            }
             leader.sendQuery(barrierId, 0, ReadService.POSITION_QUERY);
         }
         leader.flush();
@@ -223,8 +233,7 @@ final class InputSender {
         }
         cluster.checkReadPosition(position, barrierReleasedPosition);
         for (long entry = queue.getHeadPosition(); entry < barrierQueuePosition; entry = queue.getNextPosition(entry)) {
-            short state = queue.getState(entry);
-            if (state == InputQueue.AWAITING_RESULTS || state == InputQueue.AWAITING_LOGIN) {
+            if (queue.awaitsOutput(entry)) {
                 resendAll(nowNs);
                 return;
             }

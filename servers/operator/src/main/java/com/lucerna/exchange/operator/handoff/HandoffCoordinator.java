@@ -32,6 +32,7 @@ public final class HandoffCoordinator implements EpochEnder {
     private static final int ID_ENTRY_BYTES = LogEntry.HEADER_BYTES + Long.BYTES;
     private static final long NO_REPORT = Long.MAX_VALUE;
     private static final long INITIAL_LAG_LIMIT_MS = 10;
+    private static final int MAX_LAG_ROUND_TRIPS = 4;
     /** The time for saving, registering, downloading and loading the largest state. */
     private static final long ADOPTION_TIMEOUT_MS = 120_000;
 
@@ -134,8 +135,8 @@ public final class HandoffCoordinator implements EpochEnder {
         ClusterState state = replica.getSubmittedState();
         StandbyProgress report =
                 state.getPhase() == HandoffPhase.ANNOUNCED ? standbys.findReadyReport(state.getPlan()) : null;
-        if (report != null && computeLagMs(state.getPlan(), report, state.getTimeMs()) >= settings.handoffMaxLagMs()) {
-            unsteadyUntilMs = state.getTimeMs() + settings.handoffMaxLagMs() + STEADY_MARGIN_MS;
+        if (report != null && computeLagMs(state.getPlan(), report, state.getTimeMs()) >= getMaxLagMs()) {
+            unsteadyUntilMs = state.getTimeMs() + getMaxLagMs() + STEADY_MARGIN_MS;
         }
     }
 
@@ -202,19 +203,19 @@ public final class HandoffCoordinator implements EpochEnder {
                 && (timeMs < unsteadyUntilMs
                         || getLagMs(timeMs)
                                 >= INITIAL_LAG_LIMIT_MS
-                                        + (settings.handoffMaxLagMs() - INITIAL_LAG_LIMIT_MS) * waitedMs / maxWaitMs);
+                                        + (getMaxLagMs() - INITIAL_LAG_LIMIT_MS) * waitedMs / maxWaitMs);
     }
 
     @Override
     public boolean endEpoch(long timeMs) {
         if (isLastEpoch()) {
             long lagMs = getLagMs(timeMs);
-            if (lagMs < settings.handoffMaxLagMs() && timeMs >= unsteadyUntilMs) {
+            if (lagMs < getMaxLagMs() && timeMs >= unsteadyUntilMs) {
                 return appendSeal(timeMs, lagMs);
             }
             String reason = lagMs == NO_REPORT
                     ? "the new cluster has no leader that reproduced a state digest, reaches the gateways and has disk space"
-                    : LAG_REASON_PREFIX + lagMs + " had not stayed under " + settings.handoffMaxLagMs();
+                    : LAG_REASON_PREFIX + lagMs + " had not stayed under " + getMaxLagMs();
             if (!appendAbort(reason)) {
                 return false;
             }
@@ -248,6 +249,18 @@ public final class HandoffCoordinator implements EpochEnder {
         return report == null ? NO_REPORT : computeLagMs(plan, report, timeMs);
     }
 
+    private long getMaxLagMs() {
+        return raiseToDistance(settings.handoffMaxLagMs());
+    }
+
+    /** An entry takes up to three round trips through both clusters and back, so a shorter limit would abort every handoff. */
+    private long raiseToDistance(long limitMs) {
+        StandbyProgress report =
+                standbys.findReadyReport(replica.getSubmittedState().getPlan());
+        long roundTripNs = Math.max(raft.getRoundTripNs(), report == null ? 0 : report.roundTripNs);
+        return Math.max(limitMs, TimeUnit.NANOSECONDS.toMillis(MAX_LAG_ROUND_TRIPS * roundTripNs));
+    }
+
     private static long computeLagMs(HandoffPlan plan, StandbyProgress report, long timeMs) {
         return plan.adoptsState() ? 0 : timeMs - report.verifiedTimeMs;
     }
@@ -275,7 +288,8 @@ public final class HandoffCoordinator implements EpochEnder {
         sealTimeNs = clock.nanoTime();
         reportTimeoutMs = appender.getProjectedState().getPlan().adoptsState()
                 ? ADOPTION_TIMEOUT_MS
-                : Math.min(settings.handoffTimeoutMs() + lagMs, OperatorSettings.MAX_HANDOFF_TIMEOUT_MS);
+                : Math.min(
+                        settings.handoffTimeoutMs() + lagMs, raiseToDistance(OperatorSettings.MAX_HANDOFF_TIMEOUT_MS));
         return true;
     }
 

@@ -14,6 +14,7 @@ final class StandbyProgress {
     long verifiedTimeMs;
     long witnessedTerm;
     long witnessedIndex;
+    long roundTripNs;
     boolean isReady;
     boolean isActive;
 
@@ -28,6 +29,7 @@ final class StandbyProgress {
         verifiedTimeMs = report.verifiedTimeMs();
         witnessedTerm = report.witnessedTerm();
         witnessedIndex = report.witnessedIndex();
+        roundTripNs = report.roundTripNs();
         isReady = report.isReady() == Flag.YES;
         isActive = report.isActive() == Flag.YES;
         report.getHash(hash, 0, hash.length);

@@ -139,6 +139,7 @@ public final class StandbyReporter {
                 .isActive(FrameWriter.toFlag(isActivationReported))
                 .witnessedTerm(witnessedTerm)
                 .witnessedIndex(witnessedIndex)
+                .roundTripNs(appender.getRoundTripNs())
                 .putHash(hash, 0, hash.length);
     }
 

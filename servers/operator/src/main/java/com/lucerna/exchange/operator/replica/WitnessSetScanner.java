@@ -77,7 +77,7 @@ final class WitnessSetScanner {
     }
 
     boolean isScanComplete() {
-        return scannedIndex == log.getLastIndex() && isScanValid();
+        return log.getLastIndex() == 0 || (scannedIndex == log.getLastIndex() && isScanValid());
     }
 
     /** Returns the gateways that any scanned set after the entry at {@code (term, index)} admits. */

@@ -164,4 +164,9 @@ public final class LogAppender {
     public long getStallNs(long nowNs) {
         return nowNs - lastProgressNs;
     }
+
+    /** Returns the longest round trip to a peer, without queueing delays. */
+    public long getRoundTripNs() {
+        return raft.getRoundTripNs();
+    }
 }

@@ -32,6 +32,7 @@ import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
 import com.lucerna.exchange.replication.link.FrameListener;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.link.Watermark;
+import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.PeerIdentity;
@@ -261,7 +262,11 @@ public final class OrderPort extends FrameListener {
     public void queryWitnesses(long term) {
         WitnessRequestEncoder request = writer.begin(new WitnessRequestEncoder())
                 .generation(spec.getGeneration())
-                .term(term);
+                .term(term)
+                .sourceGeneration(
+                        ClusterState.logsWitnessSet(spec.cluster().rulesVersion())
+                                ? spec.cluster().sourceGeneration()
+                                : 0);
         sendToShards(request);
     }
 

@@ -43,7 +43,7 @@ public final class WitnessSet {
     private final LogAppender appender;
     private final FrameWriter writer = new FrameWriter();
     private final long[] silencesNs = new long[ExchangeConfig.MAX_GATEWAY_COUNT];
-    private final boolean[] wasEverHeard = new boolean[ExchangeConfig.MAX_GATEWAY_COUNT];
+    private final boolean[] wasHeardInTerm = new boolean[ExchangeConfig.MAX_GATEWAY_COUNT];
     private volatile Set<Integer> removableGateways = Set.of();
     private ExclusionRecord sentRecord = ExclusionRecord.NONE;
     private long lastChangeIndex;
@@ -58,12 +58,25 @@ public final class WitnessSet {
         lastSampleNs = nowNs;
     }
 
-    /** Returns the latest record that any shard has reported. */
+    /** Returns the latest record that any shard has reported. Inherited records have no order, so only the gateways in all of them count. */
     public ExclusionRecord findLatestRecord() {
         return Arrays.stream(shards.getShards())
                 .map(shard -> shard.exclusionRecord)
-                .max(Comparator.comparingLong(ExclusionRecord::term).thenComparingLong(ExclusionRecord::logIndex))
+                .filter(record -> !record.equals(ExclusionRecord.NONE))
+                .reduce(WitnessSet::mergeRecords)
                 .orElse(ExclusionRecord.NONE);
+    }
+
+    private static ExclusionRecord mergeRecords(ExclusionRecord first, ExclusionRecord second) {
+        int order = Comparator.comparingLong(ExclusionRecord::term)
+                .thenComparingLong(ExclusionRecord::logIndex)
+                .compare(first, second);
+        if (order != 0) {
+            return order > 0 ? first : second;
+        }
+        Set<Integer> common = new TreeSet<>(first.gatewayIndexes());
+        common.retainAll(second.gatewayIndexes());
+        return new ExclusionRecord(first.generation(), first.term(), first.logIndex(), common);
     }
 
     /** Returns the shards that have not answered, except those of {@code excludedGateways} whose exclusion the answers prove. */
@@ -115,7 +128,7 @@ public final class WitnessSet {
         for (Shard shard : shards.getShards()) {
             if (shard.isHeard) {
                 silencesNs[shard.getGatewayIndex()] = 0;
-                wasEverHeard[shard.getGatewayIndex()] = true;
+                wasHeardInTerm[shard.getGatewayIndex()] = true;
             }
         }
     }
@@ -124,6 +137,8 @@ public final class WitnessSet {
     void advanceChanges(long commitIndex, long nowNs) {
         if (sentRecord.term() != raft.getTerm()) {
             sentRecord = ExclusionRecord.NONE;
+            // The silences omit this operator's pauses, so a short one does not show that an excluded gateway is back.
+            Arrays.fill(wasHeardInTerm, false);
             lastChangeIndex = raft.getTermStartIndex();
         }
         ClusterState state = appender.getProjectedState();
@@ -138,7 +153,7 @@ public final class WitnessSet {
         }
         Set<Integer> excluded = state.getExcludedGateways();
         Set<Integer> named =
-                selectGateways(index -> excluded.contains(index) && (isSilent(index) || !wasEverHeard[index]));
+                selectGateways(index -> excluded.contains(index) && (isSilent(index) || !wasHeardInTerm[index]));
         if (sentRecord.equals(ExclusionRecord.NONE) || !named.equals(sentRecord.gatewayIndexes())) {
             clearRemovableGateways();
             // The log index orders the records of a term.

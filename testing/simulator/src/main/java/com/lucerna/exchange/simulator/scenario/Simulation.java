@@ -2,7 +2,6 @@ package com.lucerna.exchange.simulator.scenario;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.config.ClusterConfig;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.operator.OperatorReport;
@@ -191,14 +190,11 @@ public final class Simulation {
     }
 
     /** Creates the next generation, which takes over from the active cluster, without starting it. */
-    SimulatedCluster createStandby(int operatorCount, boolean adoptsState) {
+    SimulatedCluster createStandby(int operatorCount, boolean adoptsState, int rulesVersion) {
         ClusterConfig config = environment
                 .identity()
                 .createClusterConfig(
-                        clusters.size() + 1,
-                        activeCluster.getConfig().generation(),
-                        RulesVersion.CURRENT,
-                        operatorCount);
+                        clusters.size() + 1, activeCluster.getConfig().generation(), rulesVersion, operatorCount);
         return addCluster(
                 new ClusterConfig(
                         config.formatVersion(),

@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.settlement.ClusterRecord;
@@ -47,7 +48,7 @@ final class Upgrade {
         scheduler = simulation.environment.scheduler();
         registry = simulation.environment.registry().getReliableAccess();
         blue = simulation.getActiveCluster();
-        green = simulation.createStandby(operatorCount, adoptsState);
+        green = simulation.createStandby(operatorCount, adoptsState, RulesVersion.CURRENT);
         announcementId = 100L + green.getConfig().generation();
     }
 

@@ -126,6 +126,24 @@ class WitnessSetTest {
         });
     }
 
+    @Test
+    void leaderThatWasPausedReadmitsNoDeadGateway() {
+        assertPasses(3, simulation -> {
+            OperatorServer successor = Scripts.listFollowers(simulation).getFirst();
+            Runnable resume = successor.pause();
+            Runnable startGateway = simulation.gateways.getFirst().cutPower();
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            resume.run();
+            simulation.runForMs(1_500);
+            successor.requestLeadership();
+            simulation.runForMs(1_500);
+
+            assertThat(Scripts.getLeader(simulation)).isEqualTo(successor);
+            assertThat(successor.createReport().alarms()).anyMatch(alarm -> alarm.startsWith("gateway-0"));
+            startGateway.run();
+        });
+    }
+
     /** Gateways of earlier releases ignore the notice. */
     @Test
     void gatewayServesAgainIfTheOthersStoreNoRecord() {
