@@ -3,13 +3,13 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -89,17 +89,101 @@ final class IsolatedCashTest extends ScenarioSupport {
         assertThat(getCash(A) - getIsolatedCash()).isGreaterThanOrEqualTo(oldCrossCash);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void orderThatIsCancelledAtAStaleIndexLosesNoMargin(Cancellation cancellation) {
+        selectScope(cancellation);
+        orderIds.add(placeOrder(A, Side.BUY, 200, 90).orderId());
+        expireIndex();
+        cancelOrders(cancellation);
+        assertThat(computeEquityAfterGap()).isEqualTo(convertToCash(9_000));
+    }
+
     @Test
-    @ExpectedFailure(bug = "r6-rules-04-cancel-during-stale-index-keeps-margin", message = "equity after the gap")
-    void orderThatIsCancelledAtAStaleIndexLosesNoMargin() {
+    void orderThatIsCancelledAfterAnOutageLosesNoMargin() {
         placeOrder(A, Side.BUY, 200, 90);
-        parameters.indexTimeoutMs = 1_000;
-        applyParameters();
-        driver.advanceTimeWithoutOutage(2_000);
+        driver.sendCommand(A, Commands.encodeDeadManSwitch(0, 1_000));
+        driver.advanceTime(7_000);
+        assertThat(computeEquityAfterGap()).isEqualTo(convertToCash(9_000));
+    }
+
+    @Test
+    void orderThatIsCancelledDuringAHaltLosesNoMargin() {
+        placeOrder(A, Side.BUY, 200, 90);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
         cancelOrders(Cancellation.MASS_CANCEL);
         reportPrice(1, 70);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+        assertThat(computeEquityAfterGap()).isEqualTo(convertToCash(9_000));
+    }
+
+    @ParameterizedTest(name = "isPlacedAtStaleIndex={0}")
+    @ValueSource(booleans = {false, true})
+    void cancelAtAStaleIndexLeavesOnlyTheMarginOfTheOtherOrder(boolean isPlacedAtStaleIndex) {
+        driver.depositCash(A, convertToCash(100_000));
+        placeOrder(A, Side.BUY, 1, 90);
+        long oldCash = getIsolatedCash();
+        if (isPlacedAtStaleIndex) {
+            expireIndex();
+        }
+        orderIds.add(placeOrder(A, Side.BUY, 800, 90).orderId());
+        assertThat(getIsolatedCash()).isGreaterThan(convertToCash(10_000));
+        expireIndex();
+        cancelOrders(Cancellation.CANCEL);
+        assertThat(getIsolatedCash()).isEqualTo(oldCash);
+    }
+
+    @Test
+    void isolatedOrdersTradeAtAStaleIndexAndReturnTheirCollateralAtTheNextPrice() {
+        driver.depositCash(A, convertToCash(100_000));
+        expireIndex();
+        long orderId = placeOrder(A, Side.BUY, 40, 99).orderId();
+        assertThat(placeOrder(A, Side.BUY, 50, 100).status()).isEqualTo(OrderStatus.OPEN);
+        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 50, convertToTicks(100)))
+                        .code())
+                .isEqualTo(ResultCode.OK);
+        assertThat(placeOrder(B, Side.SELL, 100, 100).filledLots()).isEqualTo(100);
+        executeTrade(A, B, 100, 100);
+        assertThat(getIsolatedCash()).as("the notional of 300 lots").isEqualTo(convertToCash(30_000));
+        reportPrice(1, 100);
         driver.drainPendingWork();
-        assertThat(driver.queryAccount(A).equity()).as("equity after the gap").isEqualTo(convertToCash(9_000));
+        assertThat(getIsolatedCash()).isEqualTo(convertToCash(3_000));
+    }
+
+    @Test
+    void gapTakesNoCollateralOfAnOrderThatHasNotFilled() {
+        driver.depositCash(A, convertToCash(100_000));
+        expireIndex();
+        assertThat(placeOrder(A, Side.BUY, 1, 60).status()).isEqualTo(OrderStatus.OPEN);
+        assertThat(getIsolatedCash()).isEqualTo(convertToCash(10_100));
+        assertThat(computeEquityAfterGap())
+                .as("a loss of 1,000 and the order's margin of 15")
+                .isEqualTo(convertToCash(108_985));
+    }
+
+    @Test
+    void isolatedOrderRestsAtAStaleIndex() {
+        executeTrade(B, A, 100, 100);
+        expireIndex();
+        assertThat(placeOrder(A, Side.BUY, 10, 100).status()).isEqualTo(OrderStatus.OPEN);
+        assertThat(getIsolatedCash()).isEqualTo(convertToCash(1_000));
+        reportPrice(1, 100);
+        assertThat(getIsolatedCash()).isEqualTo(convertToCash(150));
+    }
+
+    /** A trader who knows the next price must not use an order's margin as the collateral for a loss or a removal. */
+    @Test
+    void orderMarginLetsNoCashOfThePositionLeaveAtAStaleIndex() {
+        driver.depositCash(A, convertToCash(100_000));
+        driver.sendCommand(A, Commands.encodeAdjustMargin(1, convertToCash(2_000), ""));
+        orderIds.add(placeOrder(A, Side.BUY, 2_000, 50).orderId());
+        expireIndex();
+        executeTrade(B, A, 10, 91);
+        assertThat(driver.sendCommand(A, Commands.encodeAdjustMargin(1, convertToCash(-2_000), ""))
+                        .code())
+                .isEqualTo(ResultCode.OK);
+        cancelOrders(Cancellation.CANCEL);
+        assertThat(getIsolatedCash()).isEqualTo(convertToCash(3_000));
     }
 
     @ParameterizedTest
@@ -227,6 +311,18 @@ final class IsolatedCashTest extends ScenarioSupport {
             }
         }
         assertThat(checkCount).isGreaterThan(2);
+    }
+
+    private void expireIndex() {
+        parameters.indexTimeoutMs = 1_000;
+        applyParameters();
+        driver.advanceTimeWithoutOutage(2_000);
+    }
+
+    private long computeEquityAfterGap() {
+        reportPrice(1, 70);
+        driver.drainPendingWork();
+        return driver.queryAccount(A).equity();
     }
 
     private void selectScope(Cancellation cancellation) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -137,24 +136,6 @@ final class OpenRuleBugScenarioTest extends ScenarioSupport {
         assertThat(placeOrder(B, Side.SELL, 1, 101, order -> order.isPostOnly = true)
                         .code())
                 .as("result of the post-only order")
-                .isEqualTo(ResultCode.OK);
-    }
-
-    @Test
-    @ExpectedFailure(
-            bug = "r6-clients-lead-20-stale-index-rejects-isolated-order",
-            message = "result of the isolated order")
-    void isolatedOrderRestsAtAStaleIndex() {
-        parameters.indexTimeoutMs = 1_000;
-        applyParameters();
-        assertThat(driver.sendCommand(B, Commands.encodeMarginMode(1, MarginMode.ISOLATED))
-                        .code())
-                .isEqualTo(ResultCode.OK);
-        driver.advanceTimeWithoutOutage(2_000);
-        assertThat(placeOrder(C, Side.BUY, 1, 100).code()).isEqualTo(ResultCode.OK);
-
-        assertThat(placeOrder(B, Side.BUY, 1, 100).code())
-                .as("result of the isolated order")
                 .isEqualTo(ResultCode.OK);
     }
 

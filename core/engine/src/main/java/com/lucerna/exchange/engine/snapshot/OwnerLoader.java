@@ -26,6 +26,7 @@ final class OwnerLoader {
         int deferral = MarginSettingRecord.RELEASE_DEFERRAL.get(source);
         buffer.checkField(deferral <= MarginSettingRecord.AWAITS_MARKET, "releaseDeferral", deferral);
         state.marginSettings.setReleaseDeferral(setting, deferral);
+        state.marginSettings.setCollateralPriority(setting, MarginSettingRecord.COLLATERAL_PRIORITY.get(source));
         MarginSettingRecord.CODEC.copyFields(source, setting);
         state.marginSettings.addIsolatedCash(isolatedId, state.accounts.getCash(isolatedId));
     }

@@ -34,6 +34,9 @@ public final class MarginSettingRecord {
     /** The part of the top-ups that no opening fill has needed. It returns even if the position lacks its initial margin. */
     public static final Field.Int64 ORDER_MARGIN = LAYOUT.addInt64("orderMargin");
 
+    /** The orders from this priority on were accepted at a stale index, and keep their whole notional. It is 0 if there is none. */
+    public static final Field.Int64 COLLATERAL_PRIORITY = LAYOUT.addInt64("collateralPriority");
+
     public static final int NOT_DEFERRED = 0;
     public static final int AWAITS_HOLD_END = 1;
     /** It awaits both the end of any gain hold and a live market whose mark is not outdated. */
@@ -47,8 +50,9 @@ public final class MarginSettingRecord {
                     ADDED_MARGIN,
                     IS_ISOLATED,
                     RELEASE_DEFERRAL,
-                    ORDER_MARGIN))
-            .introduceFields(RulesVersion.V6, ORDER_MARGIN);
+                    ORDER_MARGIN,
+                    COLLATERAL_PRIORITY))
+            .introduceFields(RulesVersion.V6, ORDER_MARGIN, COLLATERAL_PRIORITY);
 
     private MarginSettingRecord() {}
 

@@ -23,6 +23,9 @@ public final class MarginSettings {
     /** The isolated ids with a {@link MarginSettingRecord#RELEASE_DEFERRAL}. The key is (the awaited market's id or 0, isolated id). */
     public final SortedIndex deferredReleases;
 
+    /** The isolated ids with a {@link MarginSettingRecord#COLLATERAL_PRIORITY}. The key is (market id, isolated id). */
+    private final SortedIndex collateralIds;
+
     private final AccountState accounts;
     private final IdSet holderIds;
     private final HashIndex settingByKey;
@@ -34,6 +37,7 @@ public final class MarginSettings {
         table = new Table(store, MarginSettingRecord.LAYOUT, EngineLimits.MAX_MARGIN_SETTINGS);
         changedIds = new IdSet(store, "changed isolated ids", EngineLimits.MAX_ISOLATED_ID);
         deferredReleases = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS));
+        collateralIds = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS));
         holderIds = new IdSet(store, "holder ids", EngineLimits.MAX_ID);
         settingByKey = new HashIndex(store, "margin setting index", EngineLimits.MAX_MARGIN_SETTINGS);
         hashSeed = store.getHashSeed();
@@ -191,11 +195,43 @@ public final class MarginSettings {
         MarginSettingRecord.ORDER_MARGIN.set(setting, Math.clamp(amount, 0, EngineLimits.BALANCE_LIMIT));
     }
 
+    public void setCollateralPriority(long setting, long priority) {
+        int marketId = MarginSettingRecord.MARKET_ID.get(setting);
+        int isolatedId = MarginSettingRecord.ISOLATED_ID.get(setting);
+        if (MarginSettingRecord.COLLATERAL_PRIORITY.get(setting) != 0) {
+            collateralIds.removeEntry(marketId, isolatedId);
+        }
+        table.prepareWrite(setting);
+        MarginSettingRecord.COLLATERAL_PRIORITY.set(setting, priority);
+        if (priority != 0) {
+            collateralIds.addEntry(marketId, isolatedId, isolatedId);
+        }
+    }
+
+    /** Returns the market's lowest isolated id with a {@link MarginSettingRecord#COLLATERAL_PRIORITY}, or 0. */
+    public int findCollateralId(int marketId) {
+        long node = collateralIds.findHigherNode(marketId, 0);
+        return node != NO_RECORD && SortedIndex.getMajor(node) == marketId ? SortedIndex.getValue(node) : 0;
+    }
+
+    /**
+     * Charges an isolated account's loss or removal of {@code amount} to its {@link MarginSettingRecord#ORDER_MARGIN}. In a market that
+     * is not live all of it counts, because that margin may have passed the check of the collateral and can return without one.
+     */
+    public void chargeOrderMargin(int isolatedId, Market market, long amount, long steadyMs) {
+        if (market.isLive(steadyMs)) {
+            reduceOrderMargin(isolatedId, market, amount, steadyMs);
+        } else {
+            long setting = getIsolatedSetting(isolatedId);
+            setOrderMargin(setting, MarginSettingRecord.ORDER_MARGIN.get(setting) - amount);
+        }
+    }
+
     /**
      * Lowers an isolated account's {@link MarginSettingRecord#ORDER_MARGIN} to what its position does not need, by at most
      * {@code maxDecrease}.
      */
-    public void reduceOrderMargin(int isolatedId, Market market, long maxDecrease) {
+    public void reduceOrderMargin(int isolatedId, Market market, long maxDecrease, long steadyMs) {
         long setting = getIsolatedSetting(isolatedId);
         long orderMargin = MarginSettingRecord.ORDER_MARGIN.get(setting);
         if (orderMargin == 0) {
@@ -204,18 +240,20 @@ public final class MarginSettings {
         long position = accounts.getPosition(isolatedId, market.id);
         int lots = PositionRecord.LOTS.get(position);
         long cost = PositionRecord.COST.get(position);
+        long minEquity = Math.max(
+                computeInitialMargin(position, market, Math.abs(lots), market.getMarkTicks()),
+                market.isLive(steadyMs) ? 0 : market.getNotional(Math.abs(lots), market.getMarkTicks()));
         long positionCash = Math.max(
                 computeInitialMargin(market, Math.abs(cost), MarginSettingRecord.LEVERAGE.get(setting))
                         + MarginSettingRecord.ADDED_MARGIN.get(setting),
-                computeInitialMargin(position, market, Math.abs(lots), market.getMarkTicks())
-                        - (market.getNotional(lots, market.getMarkTicks()) - cost));
+                minEquity - (market.getNotional(lots, market.getMarkTicks()) - cost));
         long surplus = AccountRecord.CASH.get(accounts.getAccount(isolatedId)) - positionCash;
         setOrderMargin(setting, Math.clamp(surplus, orderMargin - maxDecrease, orderMargin));
     }
 
     void clearLaterFields(int rulesVersion) {
         for (int index = 1; index < table.getIndexLimit(); index++) {
-            table.prepareWrite(table.getRecord(index));
+            setCollateralPriority(table.getRecord(index), 0);
             MarginSettingRecord.CODEC.clearLaterFields(table.getRecord(index), rulesVersion);
         }
     }

@@ -73,7 +73,7 @@ public final class BatchExecutor {
                 state, context.margin, context.entryChecks, context.matcher, context.remover, context.result);
         massCancels = new MassCancels(state, context.remover, context.result, context.stepBudget);
         funding = new Funding(state, context.hold, context.events);
-        PriceOracle oracle = new PriceOracle(state, funding, context.hold, context.events);
+        PriceOracle oracle = new PriceOracle(state, funding, context.hold, context.isolatedMargin, context.events);
         MarketModes modes = new MarketModes(state, oracle, context.events);
         riskScan = new RiskScan(
                 state,

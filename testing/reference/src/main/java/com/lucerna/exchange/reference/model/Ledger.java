@@ -85,6 +85,10 @@ final class Ledger {
         } catch (Rejection _) {
             return 0;
         }
+        return limitCredit(target, freeCash);
+    }
+
+    long limitCredit(Account target, long freeCash) {
         return Math.max(
                 0,
                 Math.min(
@@ -167,7 +171,14 @@ final class Ledger {
             if (Long.signum(position.lots) != Long.signum(previousLots) && state.hasRules(RulesVersion.V6)) {
                 setting.addedMargin = 0;
             }
-            setting.reduceOrderMargin(Long.MAX_VALUE);
+            setting.reduceOrderMargin(Long.MAX_VALUE, state.steadyMs);
+        } else if (account.isIsolated() && !fill.market().isLive(state.steadyMs)) {
+            long loss = fill.fee()
+                    + fill.market()
+                            .computeNotional(
+                                    fill.priceTicks() - fill.market().markTicks,
+                                    Arithmetic.getSign(fill.side()) * fill.lots());
+            account.findSetting(fill.market()).orElseThrow().chargeOrderMargin(Math.max(0, loss), state.steadyMs);
         }
         ScanLevels.recordFill(account);
         (fill.kind() == FillKind.LIQUIDATION ? state.fund : state.feeAccount).addCash(fill.fee());

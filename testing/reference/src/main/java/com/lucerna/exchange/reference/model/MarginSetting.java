@@ -13,6 +13,7 @@ final class MarginSetting {
     MarginMode mode = MarginMode.CROSS;
     long addedMargin;
     long orderMargin;
+    long collateralPriority;
     boolean isReleaseDeferred;
     boolean awaitsMarket;
 
@@ -21,13 +22,22 @@ final class MarginSetting {
         this.isolated = isolated;
     }
 
+    void chargeOrderMargin(long amount, long steadyMs) {
+        if (market.isLive(steadyMs)) {
+            reduceOrderMargin(amount, steadyMs);
+        } else {
+            orderMargin = Math.max(0, orderMargin - amount);
+        }
+    }
+
     /** Lowers {@link #orderMargin} to the cash that the position does not need, by at most {@code maxDecrease}. */
-    void reduceOrderMargin(long maxDecrease) {
+    void reduceOrderMargin(long maxDecrease, long steadyMs) {
         Position position = isolated.getPosition(market);
         long profit = market.computeNotional(market.markTicks, position.lots) - position.cost;
         long surplus = Math.min(
                 isolated.cash - addedMargin - computeInitialMargin(market, Math.abs(position.cost), leverage),
                 isolated.cash + profit - computeInitialMargin(market, position.computeNotional(), leverage));
+        surplus = Math.min(surplus, isolated.cash + profit - isolated.computeCollateral(steadyMs));
         orderMargin = Math.max(0, Math.clamp(surplus, orderMargin - maxDecrease, orderMargin));
     }
 

@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarginReason;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -19,11 +20,12 @@ import java.util.stream.Stream;
 /** The commands of leverage and isolated margin, and the automatic moves of isolated cash. */
 final class Margins {
     /** The terms of an order that counts as open lots. */
-    private record OpenLots(Side side, long priceTicks, long lots) {}
+    private record OpenLots(Side side, long priceTicks, long lots, boolean keepsCollateral) {}
 
     private final ExchangeState state;
     private final EventWriter events;
     private final Ledger ledger;
+    private int collateralReleaseCount;
 
     Margins(ExchangeState state, EventWriter events, Ledger ledger) {
         this.state = state;
@@ -115,7 +117,7 @@ final class Margins {
         }
         addMargin(setting, amount);
         ledger.moveMargin(setting, MarginReason.REQUESTED, amount);
-        setting.reduceOrderMargin(Math.max(0, -amount));
+        setting.chargeOrderMargin(Math.max(0, -amount), state.steadyMs);
         return Outcome.createFromCode(ResultCode.OK, setting.isolated.cash);
     }
 
@@ -133,6 +135,11 @@ final class Margins {
         } finally {
             order.account.cash -= amount;
         }
+        if (order.account.isIsolated() && !order.isReduceOnly && order.canRest() && needsCollateral(order.market)) {
+            MarginSetting setting = order.account.findSetting(order.market).orElseThrow();
+            setting.collateralPriority =
+                    setting.collateralPriority == 0 ? order.market.sequence + 1 : setting.collateralPriority;
+        }
         if (amount > 0 && isUsed) {
             MarginSetting setting = order.account.findSetting(order.market).orElseThrow();
             ledger.moveMargin(setting, MarginReason.AUTOMATIC, amount);
@@ -143,11 +150,17 @@ final class Margins {
         }
     }
 
+    private boolean needsCollateral(Market market) {
+        return state.hasRules(RulesVersion.V6)
+                && market.mode == MarketMode.OPEN
+                && !market.hasFreshIndex(state.steadyMs);
+    }
+
     private long computeTopUp(Order order, long priceTicks, long lots) {
         Account account = order.account;
         MarginSetting setting = account.findSetting(order.market).orElseThrow();
         List<OpenLots> orders = new ArrayList<>(listOpenLots(setting, other -> other.id == order.id));
-        orders.add(new OpenLots(order.side, priceTicks, lots));
+        orders.add(new OpenLots(order.side, priceTicks, lots, needsCollateral(order.market)));
         if (account.computeEquity() < account.computeMaintenanceMargin()
                 || computeExposureLots(setting, orders, order.side) <= 0) {
             return 0;
@@ -171,7 +184,18 @@ final class Margins {
         }
     }
 
+    void releaseCollateral(Market market) {
+        for (MarginSetting setting : state.marginSettings) {
+            if (setting.market.id == market.id && setting.collateralPriority != 0 && collateralReleaseCount < 4_096) {
+                collateralReleaseCount++;
+                setting.collateralPriority = 0;
+                releaseCash(setting);
+            }
+        }
+    }
+
     void releaseDueAccounts() {
+        collateralReleaseCount = 0;
         releaseChangedAccounts();
         findDueReleases().limit(256).forEach(this::releaseCash);
     }
@@ -193,8 +217,10 @@ final class Margins {
         setting.addedMargin = account.getNonzeroPositions().isEmpty() ? 0 : setting.addedMargin;
         List<OpenLots> orders =
                 listOpenLots(setting, order -> order.isInvalidated() && state.hasRules(RulesVersion.V6));
-        long freeCash =
-                computeFreeCash(account, computeRequiredEquity(setting, orders), computeRequiredCash(setting, orders));
+        long freeCash = computeFreeCash(
+                account,
+                Math.max(computeRequiredEquity(setting, orders), account.computeCollateral(state.steadyMs)),
+                computeRequiredCash(setting, orders));
         long openingLots = orders.stream()
                 .mapToLong(order -> computeExposureLots(setting, orders, order.side()))
                 .reduce(0, Math::max);
@@ -204,32 +230,44 @@ final class Margins {
                 setting.leverage);
         long freeOrderMargin = computeFreeCash(
                 account,
-                sumFillCosts(setting.market, orders) + Math.max(openingMargin, account.computeMaintenanceMargin()),
+                sumFillCosts(setting.market, orders)
+                        + Math.max(
+                                Math.max(openingMargin, account.computeMaintenanceMargin()),
+                                computeOrderCollateral(setting, orders)),
                 openingLots > 0 ? computeRequiredCash(setting, orders) : 0);
-        long amount = ledger.limitTransfer(
-                account, account.getHolder(), Math.max(freeCash, Math.min(setting.orderMargin, freeOrderMargin)));
+        long amount = Math.max(
+                ledger.limitTransfer(account, account.getHolder(), freeCash),
+                account.isLiquidating
+                        ? 0
+                        : ledger.limitCredit(account.getHolder(), Math.min(setting.orderMargin, freeOrderMargin)));
         if (amount > 0) {
             ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
         }
-        setting.awaitsMarket = !account.getNonzeroPositions().isEmpty() && !hasCurrentMark(setting.market);
+        setting.collateralPriority =
+                orders.stream().anyMatch(OpenLots::keepsCollateral) ? setting.collateralPriority : 0;
+        setting.awaitsMarket = (!account.getNonzeroPositions().isEmpty() || setting.collateralPriority != 0)
+                && !hasCurrentMark(setting.market);
         setting.isReleaseDeferred = (state.solvency.isHolding || setting.awaitsMarket) && account.cash > 0;
-        setting.reduceOrderMargin(amount);
+        setting.chargeOrderMargin(amount, state.steadyMs);
         setting.orderMargin = openingLots > 0 || setting.isReleaseDeferred ? setting.orderMargin : 0;
     }
 
     private long computeFreeCash(Account account, long minEquity, long minCash) {
         return Math.min(
                 account.cash - account.computeOwedFunding() - minCash,
-                account.computeEquity()
-                        - state.solvency.computeHeldGain(account)
-                        - Math.max(minEquity, account.computeCollateral(state.steadyMs)));
+                account.computeEquity() - state.solvency.computeHeldGain(account) - minEquity);
     }
 
-    private static List<OpenLots> listOpenLots(MarginSetting setting, Predicate<Order> isOmitted) {
+    private List<OpenLots> listOpenLots(MarginSetting setting, Predicate<Order> isOmitted) {
         return setting.isolated
                 .findRestingOrders(setting.market)
                 .filter(order -> !order.isReduceOnly && !isOmitted.test(order))
-                .map(order -> new OpenLots(order.side, order.priceTicks, order.getRemainingLots()))
+                .map(order -> new OpenLots(
+                        order.side,
+                        order.priceTicks,
+                        order.getRemainingLots(),
+                        needsCollateral(order.market)
+                                && Arithmetic.isInRange(setting.collateralPriority, 1, order.priority)))
                 .toList();
     }
 
@@ -245,9 +283,18 @@ final class Margins {
         Market market = setting.market;
         long lots = Math.max(
                 computeExposureLots(setting, orders, Side.BUY), computeExposureLots(setting, orders, Side.SELL));
-        return MarginSetting.computeInitialMargin(
-                        market, market.computeNotional(market.markTicks, lots), setting.leverage)
-                + sumFillCosts(market, orders);
+        long initialMargin = MarginSetting.computeInitialMargin(
+                market, market.computeNotional(market.markTicks, lots), setting.leverage);
+        return Math.max(initialMargin, computeOrderCollateral(setting, orders)) + sumFillCosts(market, orders);
+    }
+
+    private static long computeOrderCollateral(MarginSetting setting, List<OpenLots> orders) {
+        List<OpenLots> staleOrders =
+                orders.stream().filter(OpenLots::keepsCollateral).toList();
+        long lots = staleOrders.stream()
+                .mapToLong(order -> computeExposureLots(setting, staleOrders, order.side()))
+                .reduce(0, Math::max);
+        return setting.market.computeNotional(setting.market.markTicks, lots);
     }
 
     private static long computeRequiredCash(MarginSetting setting, List<OpenLots> orders) {

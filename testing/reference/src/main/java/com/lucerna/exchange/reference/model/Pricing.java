@@ -29,8 +29,10 @@ final class Pricing {
 
     private final ExchangeState state;
     private final EventWriter events;
+    private final Margins margins;
 
-    Pricing(ExchangeState state, EventWriter events) {
+    Pricing(ExchangeState state, EventWriter events, Margins margins) {
+        this.margins = margins;
         this.state = state;
         this.events = events;
     }
@@ -75,6 +77,7 @@ final class Pricing {
         if (freshPrices.length < market.parameters.minSourceCount) {
             return;
         }
+        margins.releaseCollateral(market);
         boolean wasFresh = market.hasFreshIndex(state.steadyMs);
         long previousMarkTicks = market.markTicks;
         market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
@@ -134,6 +137,7 @@ final class Pricing {
     }
 
     void fixPrice(Market market, long priceTicks) {
+        margins.releaseCollateral(market);
         market.sources.clear();
         market.basisMilliTicks = 0;
         market.indexTicks = priceTicks;

@@ -82,7 +82,7 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Margins margins = new Margins(state, events, ledger);
     private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching, idempotency, margins);
     private final Quoting quoting = new Quoting(state, registry, matching);
-    private final Pricing pricing = new Pricing(state, events);
+    private final Pricing pricing = new Pricing(state, events, margins);
     private final RiskScan riskScan = new RiskScan(
             state, registry, ledger, new Liquidation(state, events, registry, ledger, matching), pricing, orderEntry);
     private final Clocks clocks = new Clocks(state);
@@ -332,6 +332,7 @@ public final class ReferenceEngine implements BatchExecutor {
         if (!state.hasRules(RulesVersion.V6)) {
             orderEntry.retryCursor = 0;
             state.marginSettings.forEach(setting -> setting.orderMargin = 0);
+            state.marginSettings.forEach(setting -> setting.collateralPriority = 0);
         }
         if (!state.hasRules(RulesVersion.V5)) {
             riskScan.returnToVersion4();

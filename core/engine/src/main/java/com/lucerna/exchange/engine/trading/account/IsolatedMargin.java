@@ -18,6 +18,7 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.WindowWorker;
 import com.lucerna.exchange.protocol.sbe.MarginReason;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 
 /**
  * Moves cash to an isolated account before an order needs it, and back once neither an order nor the position does. For solvency
@@ -25,6 +26,7 @@ import com.lucerna.exchange.protocol.sbe.MarginReason;
  */
 public final class IsolatedMargin {
     private static final int DEFERRED_RELEASES_PER_BATCH = 256;
+    private static final int COLLATERAL_RELEASES_PER_BATCH = 4_096;
 
     private final ExchangeState state;
     private final AccountState accounts;
@@ -33,9 +35,14 @@ public final class IsolatedMargin {
     private final GainHold hold;
     private final Ledger ledger;
 
+    private int collateralReleaseCount;
+
     // The sums over the orders of one isolated account.
     private final long[] orderNotionals = new long[2];
     private final long[] orderLots = new long[2];
+    /** The part of {@link #orderLots} that keeps its whole notional. */
+    private final long[] collateralLots = new long[2];
+
     private long fillCosts;
 
     public IsolatedMargin(ExchangeState state, MarginCalculator margin, GainHold hold, Ledger ledger) {
@@ -52,9 +59,17 @@ public final class IsolatedMargin {
      * {@link #endTopUp} must follow the order's checks.
      *
      * @param replacedLots the remainder at {@code replacedTicks} of the order that an amend replaces, or 0
+     * @param replacedPriority the priority of that order
      */
     public long beginTopUp(
-            long position, Market market, int side, int priceTicks, int lots, int replacedTicks, int replacedLots) {
+            long position,
+            Market market,
+            int side,
+            int priceTicks,
+            int lots,
+            int replacedTicks,
+            int replacedLots,
+            long replacedPriority) {
         int isolatedId = PositionRecord.ACCOUNT_ID.get(position);
         long account = accounts.getAccount(isolatedId);
         int addedLots = lots - replacedLots;
@@ -65,10 +80,12 @@ public final class IsolatedMargin {
                         <= Sides.getReducibleLots(PositionRecord.LOTS.get(position), side)) {
             return 0;
         }
-        sumOrders(position, market, /* skipsInvalidated= */ false);
+        long setting = settings.getIsolatedSetting(isolatedId);
+        sumOrders(setting, position, market, /* skipsInvalidated= */ false);
         addOrder(market, side, priceTicks, lots, 1);
         addOrder(market, side, replacedTicks, replacedLots, -1);
-        long setting = settings.getIsolatedSetting(isolatedId);
+        collateralLots[side] += (needsCollateral(market) ? lots : 0)
+                - (keepsCollateral(setting, market, replacedPriority) ? replacedLots : 0);
         long shortfall = Math.max(
                 computeRequiredCash(setting, position, market) - AccountRecord.CASH.get(account),
                 computeRequiredEquity(position, market, PositionRecord.getExposureLots(position, side, addedLots))
@@ -98,6 +115,26 @@ public final class IsolatedMargin {
         }
     }
 
+    /** Must follow the checks that an order which can rest has passed, and precede its execution. */
+    public void recordAcceptedOrder(int isolatedId, Market market) {
+        long setting = settings.getIsolatedSetting(isolatedId);
+        if (needsCollateral(market) && MarginSettingRecord.COLLATERAL_PRIORITY.get(setting) == 0) {
+            settings.setCollateralPriority(setting, MarketRecord.SEQUENCE.get(market.record) + 1);
+        }
+    }
+
+    /** Returns whether orders can trade in {@code market}, and each opening fill needs the position's whole notional. */
+    private boolean needsCollateral(Market market) {
+        return state.getRules().movesOrderMarginWhileNotLive()
+                && market.hasMode(MarketMode.OPEN)
+                && !market.isLive(state.getSteadyMs());
+    }
+
+    private boolean keepsCollateral(long setting, Market market, long priority) {
+        long minPriority = MarginSettingRecord.COLLATERAL_PRIORITY.get(setting);
+        return minPriority != 0 && priority >= minPriority && needsCollateral(market);
+    }
+
     /** Must follow each command, each other input and the timers. */
     public void releaseChangedAccounts() {
         if (settings.isEmpty()) {
@@ -113,8 +150,20 @@ public final class IsolatedMargin {
         }
     }
 
+    /** Must precede the price that ends a stale index, so that its gap cannot take the collateral of orders that have not filled. */
+    public void releaseCollateral(Market market) {
+        for (int isolatedId;
+                collateralReleaseCount < COLLATERAL_RELEASES_PER_BATCH
+                        && (isolatedId = settings.findCollateralId(market.id)) != 0;
+                collateralReleaseCount++) {
+            settings.setCollateralPriority(settings.getIsolatedSetting(isolatedId), 0);
+            releaseCash(isolatedId);
+        }
+    }
+
     /** Must follow the last event of each batch that can change an order or a position. */
     public void releaseDueAccounts() {
+        collateralReleaseCount = 0;
         releaseChangedAccounts();
         for (int count = 0, isolatedId;
                 count < DEFERRED_RELEASES_PER_BATCH && (isolatedId = findDueRelease()) != IdSet.NO_ID;
@@ -157,7 +206,7 @@ public final class IsolatedMargin {
         if (PositionRecord.LOTS.get(position) == 0) {
             settings.clearAddedMargin(isolatedId);
         }
-        sumOrders(position, market, state.getRules().returnsOrderMargin());
+        sumOrders(setting, position, market, state.getRules().returnsOrderMargin());
         int lots = PositionRecord.LOTS.get(position);
         long longLots = orderLots[Sides.BUY] + lots;
         long shortLots = orderLots[Sides.SELL] - lots;
@@ -167,22 +216,26 @@ public final class IsolatedMargin {
         // The largest position that an opening fill can give.
         long openingLots = Math.max(
                 orderLots[Sides.BUY] == 0 ? 0 : Math.max(0, longLots), orderLots[Sides.SELL] == 0 ? 0 : shortLots);
+        long holder = accounts.getAccount(settings.getHolderId(isolatedId));
+        long amount = ledger.limitTransfer(account, holder, freeCash);
         long orderMargin = MarginSettingRecord.ORDER_MARGIN.get(setting);
-        if (orderMargin > freeCash) {
+        if (orderMargin > amount && AccountRecord.IS_LIQUIDATING.get(account) == 0) {
             // The position keeps only its maintenance margin of this part, so that an order cannot refill its loss.
+            // That holds at any mark, because the rest is the cash that the position would have had without the order.
             long minEquity = Math.max(
                     computeRequiredEquity(position, market, openingLots),
                     market.computeMaintenanceMargin(Math.abs(lots), market.getMarkTicks()) + fillCosts);
-            freeCash = Math.clamp(
-                    margin.computeFreeCash(account, minEquity, openingLots == 0 ? 0 : requiredCash),
-                    freeCash,
-                    orderMargin);
+            long surplus = margin.computeSurplusCash(account, minEquity, openingLots == 0 ? 0 : requiredCash);
+            amount = Math.clamp(ledger.limitCredit(holder, surplus), amount, orderMargin);
         }
-        long amount = ledger.limitTransfer(account, accounts.getAccount(settings.getHolderId(isolatedId)), freeCash);
         if (amount > 0) {
             ledger.moveMargin(setting, MarginReason.AUTOMATIC, -amount);
         }
-        int deferral = lots != 0 && restrictsRelease(market)
+        boolean hasCollateral = collateralLots[Sides.BUY] + collateralLots[Sides.SELL] > 0;
+        if (!hasCollateral) {
+            settings.setCollateralPriority(setting, 0);
+        }
+        int deferral = (lots != 0 || hasCollateral) && restrictsRelease(market)
                 ? MarginSettingRecord.AWAITS_MARKET
                 : hold.isActive() ? MarginSettingRecord.AWAITS_HOLD_END : MarginSettingRecord.NOT_DEFERRED;
         settings.setReleaseDeferral(
@@ -190,7 +243,7 @@ public final class IsolatedMargin {
         if (openingLots == 0 && MarginSettingRecord.RELEASE_DEFERRAL.get(setting) == MarginSettingRecord.NOT_DEFERRED) {
             settings.setOrderMargin(setting, 0);
         } else {
-            settings.reduceOrderMargin(isolatedId, market, amount);
+            settings.chargeOrderMargin(isolatedId, market, amount, state.getSteadyMs());
         }
     }
 
@@ -213,23 +266,34 @@ public final class IsolatedMargin {
     }
 
     private long computeRequiredEquity(long position, Market market, long exposureLots) {
-        return settings.computeInitialMargin(position, market, exposureLots, market.getMarkTicks()) + fillCosts;
+        long minEquity = settings.computeInitialMargin(position, market, exposureLots, market.getMarkTicks());
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            if (collateralLots[side] > 0) {
+                long lots = (long) Sides.getSign(side) * PositionRecord.LOTS.get(position) + collateralLots[side];
+                minEquity = Math.max(minEquity, market.getNotional(lots, market.getMarkTicks()));
+            }
+        }
+        return minEquity + fillCosts;
     }
 
     /** Sums the orders that count as open lots. */
-    private void sumOrders(long position, Market market, boolean skipsInvalidated) {
+    private void sumOrders(long setting, long position, Market market, boolean skipsInvalidated) {
         long ordersAddress = state.knownOrders.table.getAddress();
         fillCosts = 0;
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
             orderNotionals[side] = 0;
             orderLots[side] = 0;
+            collateralLots[side] = 0;
             long order = PositionRecord.ORDERS.findFirst(ordersAddress, PositionRecord.getSideBlock(position, side));
             for (; order != NO_RECORD; order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
                 if (OrderRecord.isResting(order)
                         && !OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)
                         && !state.openOrders.isVoided(order)
                         && !(skipsInvalidated && state.ownedOrders.isInvalidated(order))) {
-                    addOrder(market, side, OrderRecord.PRICE_TICKS.get(order), OrderRecord.getRemainingLots(order), 1);
+                    int lots = OrderRecord.getRemainingLots(order);
+                    addOrder(market, side, OrderRecord.PRICE_TICKS.get(order), lots, 1);
+                    collateralLots[side] +=
+                            keepsCollateral(setting, market, OrderRecord.PRIORITY.get(order)) ? lots : 0;
                 }
             }
         }

@@ -102,7 +102,10 @@ public final class Ledger {
             if (closedLots == Math.abs(oldLots) && state.getRules().clearsAddedMarginAtFlip()) {
                 state.marginSettings.clearAddedMargin(accountId);
             }
-            state.marginSettings.reduceOrderMargin(accountId, market, Long.MAX_VALUE);
+            state.marginSettings.reduceOrderMargin(accountId, market, Long.MAX_VALUE, state.getSteadyMs());
+        } else if (MarginSettings.isIsolated(accountId) && !market.isLive(state.getSteadyMs())) {
+            state.marginSettings.chargeOrderMargin(
+                    accountId, market, Math.max(0, fee - trade.computeEquityChange(side)), state.getSteadyMs());
         }
         margin.updateScanLevel(account, Math.min(AccountRecord.SCAN_LEVEL.get(account), ScanLevels.MAX_AFTER_FILL));
         if (kind == FillKind.LIQUIDATION) {
@@ -249,13 +252,16 @@ public final class Ledger {
 
     /** Returns the most of {@code freeCash} that the other checks of a transfer allow. */
     long limitTransfer(long source, long target, long freeCash) {
-        return checkDebitState(source, allowsHaltedLongs(target)) != ResultCode.OK
-                ? 0
-                : Math.max(
-                        0,
-                        Math.min(
-                                Math.min(freeCash, getVaultCash()),
-                                EngineLimits.BALANCE_LIMIT - AccountRecord.CASH.get(target)));
+        return checkDebitState(source, allowsHaltedLongs(target)) == ResultCode.OK ? limitCredit(target, freeCash) : 0;
+    }
+
+    /** Returns the most of {@code freeCash} that the vault and the target's balance limit allow. */
+    long limitCredit(long target, long freeCash) {
+        return Math.max(
+                0,
+                Math.min(
+                        Math.min(freeCash, getVaultCash()),
+                        EngineLimits.BALANCE_LIMIT - AccountRecord.CASH.get(target)));
     }
 
     /** Moves a checked {@code amount} from the holder to the setting's isolated account, or a negative one back. */

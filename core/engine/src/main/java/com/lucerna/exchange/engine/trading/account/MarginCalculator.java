@@ -310,12 +310,14 @@ public final class MarginCalculator {
 
     /** Evaluates the account, and returns the cash that it can lose while it keeps {@code minEquity}, {@code minCash}, its collateral and its held gain. */
     long computeFreeCash(long account, long minEquity, long minCash) {
+        long collateral = state.getRules().requiresNonLiveCollateral() ? computeCollateral(account) : 0;
+        return computeSurplusCash(account, Math.max(minEquity, collateral), minCash);
+    }
+
+    /** As {@link #computeFreeCash}, but the account need not keep its collateral. */
+    long computeSurplusCash(long account, long minEquity, long minCash) {
         evaluateAccount(account);
-        long retained = minEquity;
-        if (state.getRules().requiresNonLiveCollateral()) {
-            retained = Math.max(retained, computeCollateral(account));
-        }
-        long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
+        long freeEquity = Math.max(0, equity - minEquity) - hold.computeHeldAmount(account);
         return Math.max(
                 0, Math.min(AccountRecord.CASH.get(account) - computeOwedFunding(account) - minCash, freeEquity));
     }

@@ -159,7 +159,8 @@ public final class MarginCommands {
         if (code == ResultCode.OK) {
             addMargin(setting, amount);
             ledger.moveMargin(setting, MarginReason.REQUESTED, amount);
-            settings.reduceOrderMargin(isolatedId, state.markets.getMarket(marketId), Math.max(0, -amount));
+            settings.chargeOrderMargin(
+                    isolatedId, state.markets.getMarket(marketId), Math.max(0, -amount), state.getSteadyMs());
             result.setValue(AccountRecord.CASH.get(isolated));
         }
         return code;

@@ -14,6 +14,7 @@ import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.account.IsolatedMargin;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -31,10 +32,13 @@ public final class PriceOracle {
     private final ExchangeState state;
     private final Funding funding;
     private final GainHold hold;
+    private final IsolatedMargin isolatedMargin;
     private final EventWriter events;
     private final int[] freshPrices = new int[EngineLimits.MAX_PRICE_SOURCES];
 
-    public PriceOracle(ExchangeState state, Funding funding, GainHold hold, EventWriter events) {
+    public PriceOracle(
+            ExchangeState state, Funding funding, GainHold hold, IsolatedMargin isolatedMargin, EventWriter events) {
+        this.isolatedMargin = isolatedMargin;
         this.hold = hold;
         this.state = state;
         this.funding = funding;
@@ -89,6 +93,7 @@ public final class PriceOracle {
 
     /** Sets the index and the mark of a writable market, and drops its sources and its samples. 0 means no price. */
     void fixPrice(Market market, int priceTicks) {
+        isolatedMargin.releaseCollateral(market);
         while (MarketRecord.SOURCE_COUNT.get(market.record) > 0) {
             removeSource(market.record, 0);
         }
@@ -159,6 +164,7 @@ public final class PriceOracle {
         Arrays.sort(freshPrices, 0, freshCount);
         long indexTicks = ((long) freshPrices[(freshCount - 1) / 2] + freshPrices[freshCount / 2]) / 2;
         boolean wasFresh = market.hasFreshIndex(nowMs);
+        isolatedMargin.releaseCollateral(market);
         MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
         MarketRecord.INDEX_TIME_MS.set(record, nowMs);
         long maxBasisTicks = computeMaxBasisTicks(market);

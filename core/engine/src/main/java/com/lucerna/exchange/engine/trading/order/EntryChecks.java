@@ -92,7 +92,8 @@ public final class EntryChecks {
                 request.priceTicks,
                 request.lots,
                 request.replacedPriceTicks,
-                request.replacedLots);
+                request.replacedLots,
+                request.replacedPriority);
         ResultCode code = checkFunds(request, position, market);
         // A fill-or-kill order keeps the top-up with which its dry run filled.
         boolean isUsed = amount > 0
@@ -102,6 +103,9 @@ public final class EntryChecks {
                         || OrderRecord.unpackTimeInForce(request.attributes) == TimeInForce.FOK.value()
                         || simulator.wouldOpenLots(request, position, market));
         isolatedMargin.endTopUp(request.accountId, amount, isUsed);
+        if (code == ResultCode.OK && OrderRecord.canRest(request.attributes)) {
+            isolatedMargin.recordAcceptedOrder(request.accountId, market);
+        }
         return code;
     }
 

@@ -305,6 +305,7 @@ public final class OrderCommands {
         int modeAttributes = market.hasMode(MarketMode.POST_ONLY) ? OrderRecord.POST_ONLY : 0;
         request.setTerms(OrderRecord.ACCOUNT_ID.get(order), attributes | modeAttributes, priceTicks, lots, oldLots);
         request.replacedPriceTicks = oldPriceTicks;
+        request.replacedPriority = OrderRecord.PRIORITY.get(order);
         ResultCode code = entryChecks.checkEntry(request, position, market);
         if (code == ResultCode.OK) {
             removeAndSetTerms(order, market, priceTicks, lots);

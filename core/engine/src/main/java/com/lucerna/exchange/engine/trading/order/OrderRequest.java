@@ -14,8 +14,9 @@ final class OrderRequest {
     /** The remainder of the order that an amend replaces, or 0. */
     int replacedLots;
 
-    /** The price of that order. It has no meaning without {@link #replacedLots}. */
+    // The price and the priority of that order. They have no meaning without replacedLots.
     int replacedPriceTicks;
+    long replacedPriority;
 
     void setTerms(int accountId, int attributes, int priceTicks, int lots, int replacedLots) {
         this.accountId = accountId;
