@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** These calls did not check their names, and repeats were checked only within the query or the body.
 
-**Fix.** The batch cancel, both cancels of all orders and the countdown refuse an unknown name with -1104. Two values of a name are -1130 anywhere. The single cancels and the margin calls still do not check their names.
+**Fix.** The batch cancel, both cancels of all orders and the countdown refuse an unknown name with -1104. So do the single cancels, `leverage`, `marginType` and `positionMargin`. Two values of a name are -1130 anywhere.
 
 **Cost.** A program that sends an extra parameter with these calls cancels nothing until it drops it.
 

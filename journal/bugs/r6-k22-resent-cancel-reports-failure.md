@@ -1,15 +1,20 @@
 # A resent cancel reports -2011 although it cancelled the order
 
-State: open.
+State: fixed, except at another gateway that cannot read the order.
 
 This was a documented limit. Binance's SDK sends a `DELETE` again after 1 s without a reply, and reports the second reply.
 
 **Fixed at one gateway,** which is where that SDK resends. `RecentCancels` keeps each successful cancel for 12 s, under its call's signature and its order. A resend still executes, and only its `ORDER_NOT_OPEN`
 becomes the stored success. A call that is signed again gets -2011, as on Binance. The cost is one map entry for each web cancel.
 
-**Open.** A resend that a proxy routes to another gateway, or that follows a restart, still gets -2011. The engine would have to know the call's signature.
+**Fixed at other gateways for a key that may read.** After `ORDER_NOT_OPEN` the gateway reads the order. If a cancel request closed it at a time at which this call could have executed, the call succeeds, unless this key's other call through this gateway did it.
+The period starts 1 s before `timestamp`, which is the most that a client's clock may lead.
 
-**Rejected.** Comparing the cancel's time with the call's `timestamp` needs no state, but fails if the client's clock is a few milliseconds ahead. Repeating whole replies would
-skip the second of two cancel-all calls that were signed in one millisecond.
+**Cost.** One more read for a failed cancel. Two calls through different keys or gateways can both succeed for one order; both replies describe it correctly.
 
-**Tests.** `CallEffectTest.answersAResentCancelWithItsFirstSuccess`, and `answersACancelThatIsResentToAnotherGatewayWithItsFirstSuccess`, which is expected to fail.
+**Open.** At another gateway, -2011 remains for a key without the `read` scope, and for an order that the engine has forgotten because it has no client order id. The engine would have to keep the call's signature with each closed order.
+
+**Rejected.** Repeating whole replies would skip the second of two cancel-all calls that were signed in one millisecond.
+
+**Tests.** `CallEffectTest.answersAResentCancelWithItsFirstSuccess`, `answersACancelThatIsResentToAnotherGatewayWithItsFirstSuccess`, whose scripted order got its time of closing, and `recognizesAnAttemptAtAnotherGatewayByItsTime`.
+`recognizesAnAttemptAtAnotherGatewayForAKeyThatMayNotRead` is expected to fail.

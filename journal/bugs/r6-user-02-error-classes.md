@@ -8,8 +8,10 @@ State: fixed.
 
 **Cause.** CCXT uses its table of futures codes only for Binance's hosts. Elsewhere it matches general codes and exact texts. The test asserted the unused table.
 
-**Fix.** -2018, -2019 and -2021 have exactly Binance's text in `msg`, and the earlier text in `detail`.
+**Fix.** If a reply has `"success": false`, CCXT selects the class by a JSON object in `msg`. Twelve codes use that form, with a general code of the right class inside. The outer `code` is unchanged, and `detail` has the plain text.
 
-**Cost.** CCXT leaves the code out of these errors' messages. -1008, -2022, -2023, -2025, -2027, -2028, -4116, -4131 and -4161 stay `ExchangeError` by default: CCXT has no text for most of their classes, and a match would hide the code that programs need. The example bot copies the table.
+**Failed attempt.** Binance's exact texts gave -2018, -2019 and -2021 their classes, but hid the code from the exception, and CCXT has no text for most other classes.
 
-**Test.** `Bots.checkErrorClasses` asserts what the real client throws with default settings.
+**Cost.** For these codes, other clients show JSON as the message. The items of a batch keep the plain form.
+
+**Test.** `Bots.checkErrorClasses` asserts what the real client throws with default settings. Other scenarios do so for -1008, -2022, -2028, -4116 and -4161, and `conformance-scenarios.js` compares the whole table with CCXT's.

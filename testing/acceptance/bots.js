@@ -6,9 +6,7 @@ import { waitUntil } from "./deployment.js";
 const SYMBOL = "ETH/USDT:USDT";
 const symbol = "ETHUSDT";
 const hasCode = (code) => (error) => error.message.includes(`"code":${code}`);
-/** An error that CCXT selects by its text has no code, so this reads the code from the last reply of `client`. */
-export const hasClassAndCode = (client, errorClass, code) => (error) =>
-  error instanceof errorClass && JSON.parse(client.last_http_response).code === code;
+export const hasClassAndCode = (errorClass, code) => (error) => error instanceof errorClass && hasCode(code)(error);
 
 export class Bots {
   constructor(deployment, oracle, connectClient) {
@@ -74,10 +72,10 @@ export class Bots {
   async checkErrorClasses() {
     const bot = this.freqtrade;
     const placeStop = bot.createOrder(SYMBOL, "stop_market", "sell", 1, undefined, { stopPrice: 101 });
-    await assert.rejects(placeStop, hasClassAndCode(bot, ccxt.OrderImmediatelyFillable, -2021));
+    await assert.rejects(placeStop, hasClassAndCode(ccxt.OrderImmediatelyFillable, -2021));
     await assert.rejects(
       bot.createOrder(SYMBOL, "limit", "buy", 100, 100),
-      hasClassAndCode(bot, ccxt.InsufficientFunds, -2019),
+      hasClassAndCode(ccxt.InsufficientFunds, -2019),
     );
   }
 
@@ -121,7 +119,7 @@ export class Bots {
     assert.deepEqual([position.positionAmt, position.leverage, position.marginType], ["-50.000", "20", "cross"]);
     const [asset] = (await bot.fapiPrivateV2GetAccount()).assets;
     assert.deepEqual([Number(asset.walletBalance), Number(asset.availableBalance)], [997.5, 747.5]);
-    await assert.rejects(bot.setLeverage(5, SYMBOL), hasCode(-2028));
+    await assert.rejects(bot.setLeverage(5, SYMBOL), hasClassAndCode(ccxt.OperationRejected, -2028));
     await assert.rejects(bot.fapiPrivatePostMarginType({ symbol, marginType: "ISOLATED" }), hasCode(-4048));
     // Its take-profit order rests, and its stop-loss is a market order that it sends itself.
     const exit = { symbol, side: "BUY", quantity: "50", reduceOnly: "true" };
@@ -136,7 +134,7 @@ export class Bots {
     const bot = this.hummingbot;
     const placeExit = (terms) =>
       bot.createOrder(SYMBOL, "market", "sell", undefined, undefined, { ...terms, closePosition: true });
-    await assert.rejects(placeExit({ stopLossPrice: 95 }), hasCode(-2022));
+    await assert.rejects(placeExit({ stopLossPrice: 95 }), hasClassAndCode(ccxt.InvalidOrder, -2022));
     await this.trade(bot, "buy", 1, 100);
     const exits = [
       await placeExit({ stopLossPrice: 95 }),
@@ -166,7 +164,7 @@ export class Bots {
       bot.createOrder(SYMBOL, "market", "sell", 1, undefined, { ...terms, reduceOnly: true });
     await assert.rejects(
       placeStop({ trailingPercent: 5, trailingTriggerPrice: 99 }),
-      hasClassAndCode(bot, ccxt.OrderImmediatelyFillable, -2021),
+      hasClassAndCode(ccxt.OrderImmediatelyFillable, -2021),
     );
     this.trailingStop = await placeStop({ trailingPercent: 5 });
     assert.deepEqual([this.trailingStop.info.activatePrice, this.trailingStop.triggerPrice], ["100.00", 95]);
@@ -194,7 +192,7 @@ export class Bots {
     const options = ["--key", this.freqtradeKey.key];
     await this.deployment.run("margin", "set-leverage", symbol, 3, ...options);
     await this.trade(bot, "buy", 6, 100);
-    await assert.rejects(bot.setLeverage(2, SYMBOL), hasCode(-4161));
+    await assert.rejects(bot.setLeverage(2, SYMBOL), hasClassAndCode(ccxt.OperationRejected, -4161));
     await assert.rejects(bot.addMargin(SYMBOL, 800), hasCode(-4050));
     await assert.rejects(bot.reduceMargin(SYMBOL, 1), hasCode(-4051));
     assert.equal((await bot.addMargin(SYMBOL, 30)).status, "ok");

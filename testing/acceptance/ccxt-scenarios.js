@@ -136,7 +136,7 @@ test("executes an order once that is retried at either gateway, and shows its fi
   assert.equal((await taker.fetchTicker(SYMBOL)).baseVolume, 5);
   await assert.rejects(
     taker.createOrder(SYMBOL, "market", "buy", 6, undefined, { clientOrderId: "once" }),
-    hasCode(-4116),
+    hasClassAndCode(ccxt.InvalidOrder, -4116),
   );
   await maker.cancelAllOrders(SYMBOL);
   assert.deepEqual(await listOpenPrices(maker), []);
@@ -237,7 +237,7 @@ test("names each mistake and changes nothing", async () => {
   await assert.rejects(maker.fapiPrivatePostOrder({ ...order, symbol: "NONE" }), hasCode(-1121));
   await assert.rejects(
     taker.fapiPrivatePostOrder({ ...order, quantity: "1000", price: "105" }),
-    hasClassAndCode(taker, ccxt.InsufficientFunds, -2019),
+    hasClassAndCode(ccxt.InsufficientFunds, -2019),
   );
   const tradeOnly = await deployment.run("admin", "issue-key", makerAccount.account, "--scopes", "trade");
   const [, web_key, secret] = tradeOnly.match(/web_key=(\S+) secret=(\S+)/);
@@ -259,7 +259,8 @@ test("reports no success and no missing order for cancels without a majority", a
     await waitUntil("the batch is refused", () =>
       maker.cancelOrders([id, otherId], SYMBOL).then(
         (orders) => assert.fail(`cancelOrders returned orders=${JSON.stringify(orders)}`),
-        (error) => hasCode(-1008)(error) || assert.ok(error instanceof ccxt.RequestTimeout, error),
+        (error) =>
+          hasClassAndCode(ccxt.OperationFailed, -1008)(error) || assert.ok(error instanceof ccxt.RequestTimeout, error),
       ),
     );
   } finally {

@@ -276,3 +276,14 @@ test("uses only Binance's error codes, each with its meaning", () => {
     OrderNotFillable: [-5021, -5022],
   });
 });
+
+test("gives each code that CCXT lacks here a class code with the same class", () => {
+  const { exact, linear, portfolioMargin } = new ccxt.binanceusdm().exceptions;
+  const source = readSource("call/ApiException");
+  const getCode = (text) => (text.startsWith("-") ? text : source.match(` ${text} = (-\\d+);`)[1]);
+  const entries = [...source.matchAll(/Map\.entry\(([\w-]+), ([\w-]+)\)/g)].map(([, ...texts]) => texts.map(getCode));
+  const classCodes = Object.fromEntries(entries);
+  for (const code of listMatches(source, /[=>] (-\d{4});/g).filter((code) => !exact[code])) {
+    assert.equal(exact[classCodes[code]], linear.exact[code] ?? portfolioMargin.exact[code], `code=${code}`);
+  }
+});

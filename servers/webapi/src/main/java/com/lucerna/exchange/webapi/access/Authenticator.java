@@ -48,6 +48,21 @@ final class Authenticator {
 
     /** Checks the web key, and if {@code isSigned} the signature and timestamp. */
     ApiKey authenticateCall(ApiCall call, boolean isSigned) {
+        Credentials credentials = getCredentials(call);
+        if (isSigned) {
+            checkSignature(call, credentials.verifier()).checkTime(clock.time());
+        }
+        return credentials.key();
+    }
+
+    /** As {@link #authenticateCall}, but accepts a resend after the receive window. The caller must submit nothing for that. */
+    ApiKey authenticateCancel(ApiCall call) {
+        Credentials credentials = getCredentials(call);
+        checkSignature(call, credentials.verifier()).checkResendTime(clock.time());
+        return credentials.key();
+    }
+
+    private Credentials getCredentials(ApiCall call) {
         List<byte[]> secrets = masterSecrets.getSecrets();
         if (lastCredentials == null
                 || !lastCredentials.checkedSecrets().equals(secrets)
@@ -55,10 +70,7 @@ final class Authenticator {
             lastCredentials = findCredentials(call.webKey(), secrets)
                     .orElseThrow(() -> new ApiException(ApiException.BAD_API_KEY, "Invalid API-key."));
         }
-        if (isSigned) {
-            checkSignature(call, lastCredentials.verifier());
-        }
-        return lastCredentials.key();
+        return lastCredentials;
     }
 
     private Optional<Credentials> findCredentials(String webKey, List<byte[]> secrets) {
@@ -89,7 +101,7 @@ final class Authenticator {
 
     /** Returns the web key of {@code key} if that has signed {@code call}. Any thread may call it. */
     String issueWebKey(ApiCall call, PublicKeyState key) {
-        checkSignature(call, key.publicKey()::verifySignature);
+        checkSignature(call, key.publicKey()::verifySignature).checkTime(clock.time());
         byte[] secret = masterSecrets.getSecrets().stream()
                 .findFirst()
                 .orElseThrow(() -> new ApiException(ApiException.REFUSED, "This gateway has no valid master secret."));
@@ -126,7 +138,8 @@ final class Authenticator {
         return ApiKey.derive(masterSecret, keyId, history.getKeyHistoryId(keyId));
     }
 
-    private void checkSignature(ApiCall call, BiPredicate<byte[], byte[]> verifier) {
+    /** Returns the window that the call has signed, for the caller to check. */
+    private static ReceiveWindow checkSignature(ApiCall call, BiPredicate<byte[], byte[]> verifier) {
         byte[] signature = call.parameters().getSignature("signature");
         boolean isValid = false;
         for (String text : call.signedTexts()) {
@@ -135,7 +148,7 @@ final class Authenticator {
         if (!isValid) {
             throw new ApiException(ApiException.BAD_SIGNATURE, "Signature for this request is not valid.");
         }
-        ReceiveWindow.fromParameters(call.parameters()).checkTime(clock.time());
+        return ReceiveWindow.fromParameters(call.parameters());
     }
 
     private static boolean isEqual(String expected, String actual) {

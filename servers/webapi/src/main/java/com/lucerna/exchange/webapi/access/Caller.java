@@ -99,6 +99,10 @@ public final class Caller {
         return attachKey(authenticator.authenticateCall(call, isSigned));
     }
 
+    public ApiKey authenticateCancel(ApiCall call) {
+        return attachKey(authenticator.authenticateCancel(call));
+    }
+
     /** Returns the web key of {@code key} if that has signed {@code call}. Any thread may call it. */
     public String issueWebKey(ApiCall call, PublicKeyState key) {
         return authenticator.issueWebKey(call, key);

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -65,6 +66,23 @@ public final class AccountSessions {
         WebAccount account = openAccount(key, /* isCommand= */ false);
         Ticket ticket = sequencer.addCall(account.timeouts);
         ticket.release();
+        return runRead(account, ticket, symbol, call);
+    }
+
+    /** As {@link #startRead}, and the later commands of {@code sequencer} wait for it. {@code sessionThread} runs tasks on this thread. */
+    public <T> CompletableFuture<T> startOrderedRead(
+            ApiKey key,
+            CallSequencer sequencer,
+            String symbol,
+            Executor sessionThread,
+            Function<WebAccount, CompletableFuture<T>> call) {
+        WebAccount account = openAccount(key, /* isCommand= */ false);
+        return sequencer.runOrderedRead(
+                account.timeouts, sessionThread, ticket -> runRead(account, ticket, symbol, call));
+    }
+
+    private <T> CompletableFuture<T> runRead(
+            WebAccount account, Ticket ticket, String symbol, Function<WebAccount, CompletableFuture<T>> call) {
         return countCall(
                 account,
                 prepareCall(account, symbol)
@@ -92,7 +110,7 @@ public final class AccountSessions {
             CallSequencer sequencer,
             String symbol,
             BiFunction<WebAccount, Ticket, CompletableFuture<T>> call) {
-        Ticket ticket = sequencer.addCall(account.timeouts);
+        Ticket ticket = sequencer.addCommand(account.timeouts);
         return countCall(
                 account,
                 prepareCall(account, symbol)

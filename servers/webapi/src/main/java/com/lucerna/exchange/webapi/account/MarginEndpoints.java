@@ -15,6 +15,7 @@ import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ public final class MarginEndpoints {
     }
 
     public CompletableFuture<JsonNode> setLeverage(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol", "leverage"));
         long leverage = parameters.getLong("leverage");
         return readMarket(account, parameters).thenCompose(market -> {
             var brackets = new MarginBrackets(market);
@@ -55,6 +57,7 @@ public final class MarginEndpoints {
     }
 
     public CompletableFuture<JsonNode> setMarginMode(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol", "marginType"));
         MarginMode mode = parameters.getChoice(
                 "marginType", "", Map.of("CROSSED", MarginMode.CROSS, "ISOLATED", MarginMode.ISOLATED));
         return catalog.resolveMarket(parameters.getText("symbol"))
@@ -68,6 +71,7 @@ public final class MarginEndpoints {
     }
 
     public CompletableFuture<JsonNode> adjustMargin(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol", "positionSide", "type", "amount", "clientTranId"));
         parameters.getChoice("positionSide", "BOTH", Map.of("BOTH", true));
         boolean isAddition = parameters.getChoice("type", "", Map.of("1", true, "2", false));
         long amount = Decimals.toCashUnits(parameters.getDecimal("amount"));

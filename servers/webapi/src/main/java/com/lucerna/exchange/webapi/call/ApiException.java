@@ -51,11 +51,24 @@ public final class ApiException extends RuntimeException {
             NO_SUCH_ORDER,
             "Order does not exist.");
 
-    /** On hosts other than Binance's, CCXT has no class for these codes, and selects one only if {@code msg} equals Binance's text. */
-    private static final Map<Integer, String> EXACT_MESSAGES = Map.of(
-            -2018, "Account has insufficient balance for requested action.",
-            -2019, "Account has insufficient balance for requested action.",
-            -2021, "Order would trigger immediately.");
+    /**
+     * On hosts other than Binance's, CCXT has no class for the keys. Each value is a code that has the class there which the key
+     * has at Binance: OperationFailed (-1001), OperationRejected (-1004), InvalidOrder (-2010), InsufficientFunds (-4050) or
+     * OrderImmediatelyFillable (-4142).
+     */
+    private static final Map<Integer, Integer> CCXT_CLASS_CODES = Map.ofEntries(
+            Map.entry(REFUSED, -1001),
+            Map.entry(-2018, INSUFFICIENT_CROSS_BALANCE),
+            Map.entry(-2019, INSUFFICIENT_CROSS_BALANCE),
+            Map.entry(-2021, -4142),
+            Map.entry(-2022, -2010),
+            Map.entry(-2023, -1001),
+            Map.entry(TOO_MANY_ORDERS, -1004),
+            Map.entry(-2027, -1004),
+            Map.entry(LEVERAGE_NEEDS_MARGIN, -1004),
+            Map.entry(DUPLICATE_CLIENT_ORDER_ID, -2010),
+            Map.entry(-4131, -1004),
+            Map.entry(ISOLATED_LEVERAGE_FIXED, -1004));
 
     private static final long serialVersionUID = 1L;
     private static final Logger LOGGER = LoggerFactory.getLogger(ApiException.class);
@@ -83,8 +96,7 @@ public final class ApiException extends RuntimeException {
                         refused.getRefusal() == Refusal.RATE_LIMITED ? TOO_MANY_REQUESTS : REFUSED,
                         message,
                         refused.getRetryAfterMs());
-            case ExchangeException.OutcomeUnknown _ ->
-                new ApiException(OUTCOME_UNKNOWN, "The outcome is unknown; the call may still take effect.");
+            case ExchangeException.OutcomeUnknown _ -> createUnknownOutcome();
             case ExchangeException.QueryRejected rejected -> fromResultCode(rejected.getCode());
             case ExchangeException.SessionFailed _ -> new ApiException(BAD_API_KEY, message);
             case IllegalArgumentException _ -> new ApiException(BAD_PARAMETER, message);
@@ -94,6 +106,10 @@ public final class ApiException extends RuntimeException {
                 yield new ApiException(UNKNOWN, "Internal error; the outcome is unknown.");
             }
         };
+    }
+
+    public static ApiException createUnknownOutcome() {
+        return new ApiException(OUTCOME_UNKNOWN, "The outcome is unknown; the call may still take effect.");
     }
 
     public static ApiException fromResultCode(ResultCode resultCode) {
@@ -151,14 +167,26 @@ public final class ApiException extends RuntimeException {
         };
     }
 
+    /**
+     * As {@link #toJson}, for the error of a whole call. With {@code success} false, CCXT selects the class by an object in {@code
+     * msg}, and keeps the whole reply in the exception's text.
+     */
+    public ObjectNode formatReply() {
+        ObjectNode reply = toJson();
+        Integer classCode = CCXT_CLASS_CODES.get(code);
+        return classCode == null
+                ? reply
+                : reply.put(
+                                "msg",
+                                Json.createObject()
+                                        .put("msg", getMessage())
+                                        .put("code", classCode)
+                                        .toString())
+                        .put("detail", getMessage())
+                        .put("success", false);
+    }
+
     public ObjectNode toJson() {
-        String exactMessage = EXACT_MESSAGES.get(code);
-        if (exactMessage != null) {
-            return Json.createObject()
-                    .put("code", code)
-                    .put("msg", exactMessage)
-                    .put("detail", getMessage());
-        }
         return Json.createObject()
                 .put("code", code)
                 .put("msg", (MESSAGE_PREFIXES.getOrDefault(code, "") + " " + getMessage()).strip());

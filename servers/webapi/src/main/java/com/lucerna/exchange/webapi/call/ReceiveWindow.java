@@ -6,6 +6,8 @@ public record ReceiveWindow(long timestampMs, long windowMs) {
     private static final long MAX_WINDOW_MS = 5_000;
 
     private static final long MAX_CLOCK_LEAD_MS = 1_000;
+    private static final long COMMAND_LIFETIME_MS = 5_000;
+    private static final long MAX_RESEND_AGE_MS = 60_000;
 
     public static ReceiveWindow fromParameters(Parameters parameters) {
         long windowMs = Math.clamp(parameters.getLong("recvWindow", MAX_WINDOW_MS), 0, MAX_WINDOW_MS);
@@ -13,10 +15,31 @@ public record ReceiveWindow(long timestampMs, long windowMs) {
     }
 
     public void checkTime(long nowMs) {
-        if (timestampMs < nowMs - windowMs || timestampMs > nowMs + MAX_CLOCK_LEAD_MS) {
-            throw new ApiException(
-                    ApiException.BAD_TIMESTAMP,
-                    "timestamp=" + timestampMs + " is outside recvWindow=" + windowMs + " of serverTime=" + nowMs);
+        if (!containsTime(nowMs)) {
+            throw createTimeError(nowMs);
         }
+    }
+
+    /** As {@link #checkTime}, but also accepts a late call, which may only get the outcome of its earlier attempts. */
+    public void checkResendTime(long nowMs) {
+        if (timestampMs < nowMs - MAX_RESEND_AGE_MS || timestampMs > nowMs + MAX_CLOCK_LEAD_MS) {
+            throw createTimeError(nowMs);
+        }
+    }
+
+    public boolean containsTime(long nowMs) {
+        return timestampMs >= nowMs - windowMs && timestampMs <= nowMs + MAX_CLOCK_LEAD_MS;
+    }
+
+    /** Returns whether a command of this call can have executed at {@code logTimeMs}. */
+    public boolean allowsExecutionAt(long logTimeMs) {
+        return logTimeMs >= timestampMs - MAX_CLOCK_LEAD_MS
+                && logTimeMs <= timestampMs + windowMs + COMMAND_LIFETIME_MS;
+    }
+
+    public ApiException createTimeError(long nowMs) {
+        return new ApiException(
+                ApiException.BAD_TIMESTAMP,
+                "timestamp=" + timestampMs + " is outside recvWindow=" + windowMs + " of serverTime=" + nowMs);
     }
 }

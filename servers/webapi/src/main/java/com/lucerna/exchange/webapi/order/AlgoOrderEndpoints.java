@@ -54,6 +54,7 @@ public final class AlgoOrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol", "algoId", "clientAlgoId"));
         return account.matchingCommands
                 .checkSupport()
                 .thenCompose(isSupported -> isSupported
@@ -68,8 +69,11 @@ public final class AlgoOrderEndpoints {
                 .cancelMatchingOrder(key.orderId(), key.clientOrderId(), marketId, /* requiresTrigger= */ true);
         return OrderTargets.executeMatching(
                         ticket,
-                        () -> account.recentCancels.resolveOutcome(
-                                key, account.matchingCommands.submitCommand(command)),
+                        () -> OrderTargets.submitCancel(
+                                account,
+                                key,
+                                () -> account.matchingCommands.submitCommand(command),
+                                createFilter(parameters)),
                         () -> readOrder(account, parameters))
                 .thenCompose(result -> {
                     boolean needsRead = key.clientOrderId().isEmpty() || (marketId == 0 && result.filledLots() > 0);
@@ -92,8 +96,7 @@ public final class AlgoOrderEndpoints {
                         parameters.getLong("algoId", 0),
                         getClientAlgoId(parameters),
                         createFilter(parameters))
-                .thenCompose(order -> ticket.submitInOrder(() ->
-                                OrderResults.executeCommand(account, new Commands().cancelOrder(order.orderId(), "")))
+                .thenCompose(order -> ticket.submitInOrder(() -> cancelStop(account, parameters, order))
                         .thenApply(
                                 result -> formatCancel(result, order.marketId(), Optional.of(order.clientOrderId()))));
     }
@@ -117,7 +120,7 @@ public final class AlgoOrderEndpoints {
                 .thenCompose(_ -> account.limitLists(() -> orders.readStops(account, scope)))
                 .thenCompose(open -> ticket.submitInOrder(() -> Futures.collectAll(open.stream()
                         .filter(order -> order.triggerPriceTicks() != 0)
-                        .map(order -> tryCancel(account, order))
+                        .map(order -> tryCancel(account, parameters, order))
                         .toList())))
                 .thenApply(outcomes -> {
                     checkCancels(outcomes);
@@ -143,11 +146,16 @@ public final class AlgoOrderEndpoints {
     }
 
     /** Returns the cancel's error, unless the order is closed now. */
-    private static CompletableFuture<Optional<ApiException>> tryCancel(WebAccount account, OrderState order) {
-        return OrderResults.executeCommand(account, new Commands().cancelOrder(order.orderId(), ""))
+    private static CompletableFuture<Optional<ApiException>> tryCancel(
+            WebAccount account, Parameters call, OrderState order) {
+        return cancelStop(account, call, order)
                 .handle((_, failure) -> Optional.ofNullable(failure)
                         .map(ApiException::fromFailure)
                         .filter(error -> error.getCode() != ApiException.UNKNOWN_ORDER));
+    }
+
+    private static CompletableFuture<CommandResult> cancelStop(WebAccount account, Parameters call, OrderState order) {
+        return OrderTargets.cancelInAnyMarket(account, new CancelKey(call, order.orderId(), ""), _ -> true);
     }
 
     private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {

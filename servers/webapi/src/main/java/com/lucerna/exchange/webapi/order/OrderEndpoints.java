@@ -164,6 +164,7 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        parameters.checkNames(Set.of("symbol", "orderId", "origClientOrderId"));
         return checkSymbol(account, ticket, parameters)
                 .thenCompose(marketId ->
                         ticket.submitInOrder(() -> submitCancel(account, parameters, parameters, marketId)));
@@ -196,7 +197,8 @@ public final class OrderEndpoints {
         String clientOrderId = getClientOrderId(item);
         var key = new CancelKey(call, orderId, clientOrderId);
         CompletableFuture<CommandResult> outcome = marketId == 0
-                ? OrderTargets.cancelInAnyMarket(account, key)
+                ? OrderTargets.cancelInAnyMarket(
+                        account, key, order -> !call.has("symbol") || order.marketId() == getMarketId(call))
                 : OrderTargets.cancelInMarket(account, key, catalog.getMarket(marketId));
         CompletableFuture<Optional<OrderState>> firstRead =
                 account.session.readOrder(orderId, clientOrderId).exceptionally(_ -> Optional.empty());
@@ -257,13 +259,14 @@ public final class OrderEndpoints {
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
         parameters.checkNames(Set.of("symbol", "spareStops"));
         boolean sparesStops = parameters.getFlag("spareStops");
-        return executeInMarket(
-                        account,
-                        ticket,
-                        parameters,
-                        market -> sparesStops
-                                ? new Commands().cancelAllOrdersSparingStops(market.getId(), SideFilter.BOTH)
-                                : new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
+        return catalog.resolveMarket(parameters.getText("symbol"))
+                .thenApply(market -> sparesStops
+                        ? new Commands().cancelAllOrdersSparingStops(market.getId(), SideFilter.BOTH)
+                        : new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
+                .thenCompose(command -> ticket.submitInOrder(() -> account.recentCancels.submitCancel(
+                        new CancelKey(parameters, 0, ""),
+                        () -> account.session.submit(command).getFirst())))
+                .thenApply(OrderResults::checkResult)
                 .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "All open orders are cancelled."));
     }
 

@@ -19,16 +19,14 @@ public final class OrderResults {
 
     /** Submits one command, and fails unless its result is {@code OK}. */
     static CompletableFuture<CommandResult> executeCommand(WebAccount account, Commands command) {
-        return account.session.submit(command).getFirst().thenApply(result -> {
-            checkResult(result);
-            return result;
-        });
+        return account.session.submit(command).getFirst().thenApply(OrderResults::checkResult);
     }
 
-    static void checkResult(CommandResult result) {
+    static CommandResult checkResult(CommandResult result) {
         if (!result.isOk()) {
             throw ApiException.fromResultCode(result.code());
         }
+        return result;
     }
 
     /** Reads an order after a command. That has taken effect, so a failure of the read must not look like a refusal. */
@@ -66,7 +64,7 @@ public final class OrderResults {
     }
 
     /**
-     * As {@link #collectBatch}, but refuses the call if all {@code items} were refused. CCXT drops a cancel that has an error,
+     * As {@link #collectBatch}, but refuses the call if all {@code items} were refused or late. CCXT drops a cancel that has an error,
      * so it would report no failure.
      */
     static CompletableFuture<JsonNode> collectCancels(List<CompletableFuture<JsonNode>> items) {
@@ -77,8 +75,11 @@ public final class OrderResults {
     }
 
     private static boolean isRefused(CompletableFuture<JsonNode> item) {
-        return item.isCompletedExceptionally()
-                && ApiException.fromFailure(item.exceptionNow()).isRefusal();
+        if (!item.isCompletedExceptionally()) {
+            return false;
+        }
+        ApiException error = ApiException.fromFailure(item.exceptionNow());
+        return error.isRefusal() || error.getCode() == ApiException.BAD_TIMESTAMP;
     }
 
     static boolean isOutcomeUnknown(JsonNode item) {

@@ -11,6 +11,7 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -59,28 +60,46 @@ final class OrderTargets {
                         ApiException.BAD_PARAMETER, "The order's market, side or trigger differs from the call's.");
     }
 
-    static CompletableFuture<CommandResult> cancelInAnyMarket(WebAccount account, CancelKey key) {
+    /** Cancels the order of {@code key} whatever its market, and fails unless the result is {@code OK}. */
+    static CompletableFuture<CommandResult> cancelInAnyMarket(
+            WebAccount account, CancelKey key, Predicate<OrderState> filter) {
         var command = new Commands().cancelOrder(key.orderId(), key.clientOrderId());
-        return account.recentCancels
-                .resolveOutcome(key, account.session.submit(command).getFirst())
-                .thenApply(result -> {
-                    OrderResults.checkResult(result);
-                    return result;
-                });
+        return submitCancel(account, key, () -> account.session.submit(command).getFirst(), filter)
+                .thenApply(OrderResults::checkResult);
     }
 
     static CompletableFuture<CommandResult> cancelInMarket(WebAccount account, CancelKey key, Market market) {
         var command = new Commands()
                 .cancelMatchingOrder(key.orderId(), key.clientOrderId(), market.getId(), /* requiresTrigger= */ false);
-        return account.recentCancels
-                .resolveOutcome(key, account.matchingCommands.submitCommand(command))
+        return submitCancel(
+                        account,
+                        key,
+                        () -> account.matchingCommands.submitCommand(command),
+                        order -> order.marketId() == market.getId())
                 .thenApply(result -> {
                     if (result.code() == ResultCode.INVALID_PARAMETER) {
                         throw createMarketError(market);
                     }
-                    OrderResults.checkResult(result);
-                    return result;
+                    return OrderResults.checkResult(result);
                 });
+    }
+
+    /** {@code filter} selects the orders that the command of {@code submitter} can cancel. */
+    static CompletableFuture<CommandResult> submitCancel(
+            WebAccount account,
+            CancelKey key,
+            Supplier<CompletableFuture<CommandResult>> submitter,
+            Predicate<OrderState> filter) {
+        return account.recentCancels.submitCancel(
+                key,
+                submitter,
+                () -> account.limitDescription(
+                        account.session
+                                .readOrder(key.orderId(), key.clientOrderId())
+                                .thenApply(known -> known.or(() ->
+                                                account.stream.findClosedOrder(key.orderId(), key.clientOrderId()))
+                                        .filter(filter)),
+                        Optional.empty()));
     }
 
     private static ApiException createMarketError(Market market) {

@@ -159,7 +159,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     private static FullHttpResponse createErrorResponse(ApiException error, String method) {
-        FullHttpResponse response = createResponse(error.getHttpStatus(method), Json.toBytes(error.toJson()));
+        FullHttpResponse response = createResponse(error.getHttpStatus(method), Json.toBytes(error.formatReply()));
         if (error.isRefusal()) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, error.getRetryAfterSeconds());
         }

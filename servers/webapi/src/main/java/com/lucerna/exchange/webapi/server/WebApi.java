@@ -116,15 +116,15 @@ public final class WebApi {
         var orders = new OrderEndpoints(accounts.getState().getCatalog());
         addCommand("POST /fapi/v1/order", orders::placeOrder);
         addCommand("PUT /fapi/v1/order", orders::amendOrder);
-        addCommand("DELETE /fapi/v1/order", orders::cancelOrder);
+        addCancel("DELETE /fapi/v1/order", orders::cancelOrder);
         addSigned("GET /fapi/v1/order", orders::getOrder);
         addCommand("POST /fapi/v1/batchOrders", orders::placeBatch);
         addCommand("PUT /fapi/v1/batchOrders", orders::amendBatch);
         addSigned("POST /fapi/v1/order/test", orders::testOrder);
         addSigned("GET /fapi/v1/openOrder", orders::getOpenOrder);
         addSigned("GET /fapi/v1/orderAmendment", orders::listAmendments);
-        addCommand("DELETE /fapi/v1/batchOrders", orders::cancelBatch);
-        addCommand("DELETE /fapi/v1/allOpenOrders", orders::cancelAllOrders);
+        addCancel("DELETE /fapi/v1/batchOrders", orders::cancelBatch);
+        addCancel("DELETE /fapi/v1/allOpenOrders", orders::cancelAllOrders);
         addCommand("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
         addSigned("GET /fapi/v1/openOrders", orders::listOpenOrders);
 
@@ -166,9 +166,9 @@ public final class WebApi {
     private void addAlgoOrderRoutes(AlgoOrderEndpoints orders) {
         addCommand("POST /fapi/v1/algoOrder", orders::placeOrder);
         addSigned("GET /fapi/v1/algoOrder", orders::getOrder);
-        addCommand("DELETE /fapi/v1/algoOrder", orders::cancelOrder);
+        addCancel("DELETE /fapi/v1/algoOrder", orders::cancelOrder);
         addSigned("GET /fapi/v1/openAlgoOrders", orders::listOpenOrders);
-        addCommand("DELETE /fapi/v1/algoOpenOrders", orders::cancelAllOrders);
+        addCancel("DELETE /fapi/v1/algoOpenOrders", orders::cancelAllOrders);
     }
 
     private void addSubAccountRoutes(SubAccountEndpoints subAccounts) {
@@ -269,10 +269,14 @@ public final class WebApi {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
             CallSequencer sequencer = caller.getSequencer(key);
             String symbol = call.parameters().getText("symbol", "");
-            return callPrivate(sessions -> sessions.startRead(key, sequencer, symbol, account -> {
+            Function<WebAccount, CompletableFuture<JsonNode>> reader = account -> {
                 account.attachCaller(caller);
                 return endpoint.apply(account, call.parameters());
-            }));
+            };
+            // A WebSocket's calls have ids and are answered in any order, so its reads delay no command.
+            return callPrivate(sessions -> call.parameters().requestId().isEmpty()
+                    ? sessions.startOrderedRead(key, sequencer, symbol, accounts::executeTask, reader)
+                    : sessions.startRead(key, sequencer, symbol, reader));
         });
     }
 
@@ -284,16 +288,27 @@ public final class WebApi {
         routes.put(route, (call, caller) -> {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
             CommandEndpoint endpoint = endpointFactory.apply(caller, key);
-            CallSequencer sequencer = caller.getSequencer(key);
-            String symbol = call.parameters().getText("symbol", "");
             var window = ReceiveWindow.fromParameters(call.parameters());
-            return callPrivate(sessions -> sessions.startCommand(key, sequencer, symbol, (account, ticket) -> {
-                account.attachCaller(caller);
+            return startCommand(call, caller, key, (account, ticket, parameters) -> {
                 // The call can wait in a backlog for any time after its authentication.
                 ticket.setSubmitCheck(() -> window.checkTime(clock.time()));
-                return endpoint.handleCall(account, ticket, call.parameters());
-            }));
+                return endpoint.handleCall(account, ticket, parameters);
+            });
         });
+    }
+
+    /** The endpoint must submit through {@code RecentCancels}, which checks the receive window. */
+    private void addCancel(String route, CommandEndpoint endpoint) {
+        routes.put(route, (call, caller) -> startCommand(call, caller, caller.authenticateCancel(call), endpoint));
+    }
+
+    private CompletableFuture<byte[]> startCommand(ApiCall call, Caller caller, ApiKey key, CommandEndpoint endpoint) {
+        CallSequencer sequencer = caller.getSequencer(key);
+        String symbol = call.parameters().getText("symbol", "");
+        return callPrivate(sessions -> sessions.startCommand(key, sequencer, symbol, (account, ticket) -> {
+            account.attachCaller(caller);
+            return endpoint.handleCall(account, ticket, call.parameters());
+        }));
     }
 
     /** The endpoint gets the function that formats the listen key of a generation. These calls run one at a time, and hold up no order. */

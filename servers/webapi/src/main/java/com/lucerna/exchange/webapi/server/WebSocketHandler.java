@@ -101,7 +101,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private void sendError(byte[] id, ApiException error) {
         byte[] errorStart =
                 WebSocketOutput.toAscii(",\"status\":" + error.getHttpStatus(/* method= */ "") + ",\"error\":");
-        output.sendText(REPLY_START, id, errorStart, Json.toBytes(error.toJson()), REPLY_END);
+        output.sendText(REPLY_START, id, errorStart, Json.toBytes(error.formatReply()), REPLY_END);
     }
 
     private CompletableFuture<byte[]> handleMessage(byte[] id, String method, JsonNode params) {

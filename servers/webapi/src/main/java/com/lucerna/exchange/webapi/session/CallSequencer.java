@@ -1,9 +1,11 @@
 package com.lucerna.exchange.webapi.session;
 
+import com.lucerna.exchange.webapi.call.ApiException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -13,9 +15,48 @@ import java.util.function.Supplier;
  * depends on earlier commands waits for their results. Used only on the thread of the accounts' sessions.
  */
 public final class CallSequencer {
+    /** Leaves a command behind the read time before its own timeout. */
+    private static final long MAX_READ_HOLD_MS = 500;
+
     private final StepQueue submissions = new StepQueue();
     private final StepQueue results = new StepQueue();
     private CompletableFuture<Boolean> nextCallAdded = new CompletableFuture<>();
+
+    private long commandCount;
+
+    /** Adds a call that may submit commands. See {@link #addCall}. */
+    public Ticket addCommand(CallTimeouts timeouts) {
+        commandCount++;
+        return addCall(timeouts);
+    }
+
+    /**
+     * Runs {@code reader} with a ticket that holds up later commands, so that it reflects none of them. A read that takes over
+     * {@link #MAX_READ_HOLD_MS} lets them pass, and is refused if there is one.
+     *
+     * @param sessionThread runs a task on this object's thread, because the read may complete on another
+     */
+    public <T> CompletableFuture<T> runOrderedRead(
+            CallTimeouts timeouts, Executor sessionThread, Function<Ticket, CompletableFuture<T>> reader) {
+        Ticket ticket = addCall(timeouts);
+        ticket.result.markDone();
+        timeouts.group().scheduleTask(MAX_READ_HOLD_MS, ticket::release);
+        long earlierCommandCount = commandCount;
+        CompletableFuture<T> read = reader.apply(ticket);
+        return read.handleAsync(
+                        (_, _) -> {
+                            boolean isOvertaken = ticket.submission.isDone && commandCount != earlierCommandCount;
+                            ticket.release();
+                            return isOvertaken;
+                        },
+                        sessionThread)
+                .thenCompose(isOvertaken -> isOvertaken
+                        ? CompletableFuture.failedFuture(new ApiException(
+                                ApiException.REFUSED,
+                                "refused: the read took over " + MAX_READ_HOLD_MS
+                                        + " ms, and a later call of its connection has overtaken it"))
+                        : read);
+    }
 
     /** Adds a call after all that were added before. It holds up later calls until {@link Ticket#release()}. */
     public Ticket addCall(CallTimeouts timeouts) {

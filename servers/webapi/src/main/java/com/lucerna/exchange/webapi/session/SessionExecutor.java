@@ -71,6 +71,14 @@ public final class SessionExecutor<S> implements AutoCloseable {
         });
     }
 
+    /** Runs {@code task} on the loop, or at once if that is stopping. */
+    public void executeTask(Runnable task) {
+        if (loop.inEventLoop() || !tryExecute(() -> executeTask(task))) {
+            task.run();
+            schedulePoll();
+        }
+    }
+
     private void startTask(CompletableFuture<S> started) {
         started.complete(state);
         schedulePoll();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
@@ -18,8 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A call does what it says or is an error, and the calls of one connection take effect in order. */
 @ParameterizedClass(name = "rulesVersion={0}")
@@ -280,7 +283,7 @@ class CallEffectTest {
             assertThat(sendCall("DELETE", path, parameters).body().findValuesAsString("status"))
                     .containsExactly("CANCELED");
         }
-        advanceClock();
+        advanceClock(1);
         assertThat(sendCall("DELETE", path, parameters).body().findValuesAsString("code"))
                 .as("another call")
                 .containsExactly("-2011");
@@ -288,14 +291,15 @@ class CallEffectTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k22-resent-cancel-reports-failure", message = "reply at the other gateway")
     void answersACancelThatIsResentToAnotherGatewayWithItsFirstSuccess() throws Exception {
         ScriptedOrders.Order order = orders.addOrder(1, "a", 5, 0);
         String request = fixture.signRequest("DELETE", "v1/order", "orderId=1");
         assertThat(connection.call(request).status()).isEqualTo(200);
 
         try (var other = new WebFixture()) {
-            other.shard.orders.addOrder(1, "a", 5, 0).status = order.status;
+            ScriptedOrders.Order copy = other.shard.orders.addOrder(1, "a", 5, 0);
+            copy.status = order.status;
+            copy.updateTimeMs = fixture.nowMs;
             assertThat(other.connectTrader().call(request).status())
                     .as("reply at the other gateway")
                     .isEqualTo(200);
@@ -303,7 +307,6 @@ class CallEffectTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ids-04-resent-cancel-gets-timestamp-error", message = "reply after the receive window")
     void answersACancelThatIsResentAfterItsReceiveWindowWithItsFirstSuccess() throws IOException {
         orders.addOrder(1, "a", 5, 0);
         String request = fixture.signRequest("DELETE", "v1/order", "orderId=1");
@@ -316,8 +319,86 @@ class CallEffectTest {
                 .isEqualTo(200);
     }
 
+    /** The client's clock may be 1 s ahead, and a command executes within 5 s of the receive window's end. */
+    @ParameterizedTest
+    @CsvSource({
+        "M1, -1001, 0, -2011",
+        "M1, -1000, 0, 0",
+        "M2, 0, 0, -2011",
+        "M1, 10000, 20000, 0",
+        "M1, 10001, 20000, -1021",
+        "M1, 0, 60001, -1021"
+    })
+    void recognizesAnAttemptAtAnotherGatewayByItsTime(
+            String symbol, long cancelDelayMs, long resendDelayMs, int expectedCode) throws IOException {
+        ScriptedOrders.Order order = orders.addOrder(1, "a", 5, 0);
+        order.status = OrderStatus.CANCELLED;
+        order.updateTimeMs = fixture.nowMs + cancelDelayMs;
+        String request = fixture.signRequest("DELETE", "v1/order", "orderId=1&symbol=" + symbol);
+        advanceClock(resendDelayMs);
+
+        assertThat(connection.call(request).getCode()).isEqualTo(expectedCode);
+    }
+
     @Test
-    @ExpectedFailure(bug = "r6-clients-lead-19-pipelined-read-sees-later-cancel", message = "status before the cancel")
+    @ExpectedFailure(bug = "r6-k22-resent-cancel-reports-failure", message = "reply to a key that may not read")
+    void recognizesAnAttemptAtAnotherGatewayForAKeyThatMayNotRead() throws IOException {
+        ScriptedOrders.Order order = orders.addOrder(1, "a", 5, 0);
+        order.status = OrderStatus.CANCELLED;
+        order.updateTimeMs = fixture.nowMs;
+        fixture.shard.hasReadScope = false;
+
+        assertThat(sendCall("DELETE", "v1/order", "orderId=1").status())
+                .as("reply to a key that may not read")
+                .isEqualTo(200);
+    }
+
+    @Test
+    void rejectsASecondCallForAnOrderThatItsKeyHasJustCancelled() throws IOException {
+        orders.addOrder(1, "a", 5, 0).updateTimeMs = fixture.nowMs;
+        assertThat(sendCall("DELETE", "v1/order", "orderId=1").status()).isEqualTo(200);
+        advanceClock(1);
+
+        assertThat(sendCall("DELETE", "v1/order", "orderId=1").getCode()).isEqualTo(ApiException.UNKNOWN_ORDER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "v1/order orderId=1",
+                "v1/batchOrders symbol=M1&orderIdList=[1]",
+                "v1/algoOrder algoId=1",
+                "v1/algoOpenOrders symbol=M1",
+                "v1/allOpenOrders symbol=M1"
+            })
+    void answersALateCancelOnlyFromItsEarlierAttempt(String call) throws IOException {
+        orders.addOrder(1, "a", 5, 9);
+        String[] parts = call.split(" ", -1);
+        String request = fixture.signRequest("DELETE", parts[0], parts[1]);
+        advanceClock(5_001);
+        assertThat(connection.call(request).getCode()).isEqualTo(ApiException.BAD_TIMESTAMP);
+        assertThat(orders.effects).isEmpty();
+
+        request = fixture.signRequest("DELETE", parts[0], parts[1]);
+        JsonNode firstReply = connection.call(request).body();
+        advanceClock(5_001);
+
+        assertThat(connection.call(request).body()).isEqualTo(firstReply);
+        assertThat(orders.effects).hasSize(1);
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeToALateCancelWhoseFirstAttemptIsPending() throws IOException {
+        orders.addOrder(1, "a", 5, 0);
+        fixture.shard.isOutcomeUnknown = true;
+        String request = fixture.signRequest("DELETE", "v1/order", "orderId=1");
+        assertThat(connection.call(request).getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
+        advanceClock(5_001);
+
+        assertThat(connection.call(request).getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
+    }
+
+    @Test
     void readsNoEffectOfALaterCall() throws IOException {
         fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);
         for (int index = 0; index < 10; index++) {
@@ -334,9 +415,27 @@ class CallEffectTest {
     }
 
     @Test
+    void refusesASlowReadInsteadOfTheCancelBehindIt() throws IOException {
+        orders.addOrder(1, "a", 5, 0);
+        fixture.runOnShard(() -> fixture.reads.deferReads(OrdersQueryDecoder.TEMPLATE_ID));
+        orders.queryListener = () -> {
+            if (!orders.effects.isEmpty()) {
+                orders.queryListener = () -> {};
+                fixture.shard.scheduleTask(fixture.reads::resumeReads);
+            }
+        };
+
+        connection.sendRequests(
+                fixture.signRequest("GET", "v1/openOrders", ""),
+                fixture.signRequest("DELETE", "v1/order", "orderId=1"));
+
+        assertThat(connection.readStatuses(2)).containsExactly(503, 200);
+    }
+
+    @Test
     void treatsTheTextNullAsAbsent() throws IOException {
         for (int index = 0; index < 2; index++) {
-            advanceClock();
+            advanceClock(1);
             assertThat(sendCall("POST", "v1/order", ORDER + "null&stopPrice=null")
                             .status())
                     .isEqualTo(200);
@@ -431,6 +530,11 @@ class CallEffectTest {
             strings = {
                 "DELETE v1/batchOrders symbol=M1&orderIdList=[1]&origClientOrderIdList=[%22b%22]",
                 "DELETE v1/allOpenOrders symbol=M1&side=BUY",
+                "DELETE v1/order symbol=M1&orderId=1&cancelRestrictions=ONLY_NEW",
+                "DELETE v1/algoOrder algoId=1&side=SELL",
+                "POST v1/leverage symbol=M1&leverage=10&positionSide=LONG",
+                "POST v1/marginType symbol=M1&marginType=CROSSED&leverage=2",
+                "POST v1/positionMargin symbol=M1&type=1&amount=1&asset=BTC",
                 "DELETE v1/algoOpenOrders symbol=M1&side=BUY",
                 "POST v1/countdownCancelAll symbol=M1&countdownTime=1000&side=BUY"
             })
@@ -455,8 +559,8 @@ class CallEffectTest {
         assertThat(orders.effects).isEmpty();
     }
 
-    private void advanceClock() {
-        long nextMs = fixture.nowMs + 1;
+    private void advanceClock(long durationMs) {
+        long nextMs = fixture.nowMs + durationMs;
         fixture.nowMs = nextMs;
     }
 

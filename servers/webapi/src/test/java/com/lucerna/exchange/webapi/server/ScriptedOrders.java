@@ -43,6 +43,7 @@ final class ScriptedOrders {
         long priceTicks;
         long triggerPriceTicks;
         long filledLots;
+        long updateTimeMs;
         OrderStatus status;
         int rulesVersion;
     }
@@ -225,6 +226,7 @@ final class ScriptedOrders {
                     .filledNotional(0)
                     .triggerPriceTicks(order.triggerPriceTicks)
                     .expireTimeMs(0)
+                    .updateTimeMs(order.updateTimeMs)
                     .requestedLots(0)
                     .reason(order.status == OrderStatus.CANCELLED ? OrderReason.CANCEL_REQUESTED : OrderReason.PLACED)
                     .selfTrade(SelfTradeMode.CANCEL_MAKER)

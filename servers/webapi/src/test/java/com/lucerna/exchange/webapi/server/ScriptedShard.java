@@ -171,6 +171,10 @@ final class ScriptedShard implements LinkListener {
         sendStatus(linksByFeed.get(FeedKind.FILLS), FeedKind.FILLS, SubscriptionStatus.ACTIVE);
     }
 
+    void scheduleTask(Runnable task) {
+        thread.execute(task);
+    }
+
     void closeLink(FeedKind feed) {
         linksByFeed.remove(feed).close();
     }
