@@ -1,13 +1,24 @@
-# The registry's journal is never truncated
+# The registry's journal was never truncated
 
-State: open.
+State: fixed.
 
 **Found by** an earlier model review.
 
-**How it showed.** The journal and the operators' copies grow by about 350 bytes for each funding. A full volume stops deposits and claims.
+**How it showed.** The journal and the operators' copies grew by about 350 bytes for each transfer. By calculation, five deposits a second stopped deposits and claims within 28 days.
 
-**Cause.** Replicas and operators restore the tables from the first entry on.
+**Cause.** Replicas and operators restored the tables from the first entry on, and the tables kept every deposit.
 
-**Possible fix.** Compact the journal behind a snapshot that the receipts cover. There was no time to attempt it.
+**Fix.** The leader writes a snapshot as ordinary entries between two markers, so the hash chain, Raft and the receipts stay as they are. A journal that holds the end drops the entries before the start.
+A replica that is behind the start replaces its journal, and shows nothing until it has the end. The same holds for a registry on old disks to which an operator returns its copy.
+No hash links such a snapshot to the old journal. So it replaces none that the operators have confirmed, or that has accepted a later loss, and `declare-lost` counts as such a loss.
 
-**Test.** `JournalGrowthTest`, an expected failure. It shows the growth, and fills no volume.
+Before each snapshot, the deposits before the latest million and the latest checkpoint are pruned. Their request ids become ranges, which refuse a repetition.
+One range for each wallet was rejected: after a few random ids it would cover all others. Ids share a range only if their first seven bits agree.
+
+**Cost.**
+- A wallet with random request ids can get `REQUEST_ID_REUSED` for a new one. No bounded table can tell all 64-bit ids apart. The command line now uses the time.
+- A snapshot adds 5,000 rows every 250 ms, which each operator syncs on its log's disk, and the operator then rewrites its copy once. The effect on latency was not measured.
+- An earlier release refuses a compacted `registry.db`. The first snapshot needs all replicas up.
+- Checkpoints and fundings are kept for good, because saved proofs need the first, and anyone could spoil ranges of the second.
+
+**Tests.** `JournalGrowthTest`, `ReplicatedRegistryTest.replicasBehindASnapshotCatchUpAndTakeItBackFromAnOperator` and `DepositRecoveryTest.copyStaysBoundedAndReturnsACompactedJournal`.

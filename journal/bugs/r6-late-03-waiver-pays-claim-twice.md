@@ -6,4 +6,6 @@ Paying only the claims that no later entry can have paid was rejected. Any appen
 **Cost.** After the restore of only a majority, a registry that has restarted needs one more command. A backup is larger by the copy of the journal.
 If the administrator gives up the only record of a payment, the wallet lacks that payment too, and the claim pays it once in the surviving journal.
 
+On real processes, the script now gets 503. A copy that also runs `declare-lost` gets `paid=0`, from the backup's entries.
+
 **Tests.** `JournalConfirmationTest.paysNoClaimAgainAfterTheRestoreOfAMajority` and `restoredMajorityConfirmsTheJournalOnceTheThirdOperatorIsDeclaredLost`, and `RestoreTest.backupHoldsTheReceiptAndTheJournal`.

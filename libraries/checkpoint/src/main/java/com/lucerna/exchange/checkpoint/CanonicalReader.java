@@ -15,6 +15,10 @@ public final class CanonicalReader {
         buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
+    public boolean hasRemaining() {
+        return buffer.hasRemaining();
+    }
+
     public int readInt() {
         checkRemaining(Integer.BYTES);
         return buffer.getInt();

@@ -104,6 +104,12 @@ public final class DurableFiles {
         }
     }
 
+    public static void syncFile(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+    }
+
     private static Path getParent(Path path) {
         return requireNonNull(path.toAbsolutePath().getParent());
     }

@@ -195,6 +195,12 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return client.getResource("journalpages/" + lastCount + "?after=" + afterCount, JournalPage.class);
     }
 
+    /** A registry of an earlier release has no such route. */
+    @Override
+    public long getJournalBase(long entryCount) {
+        return findResource("journalbase/" + entryCount, Long.class).orElse(0L);
+    }
+
     @Override
     public long restoreJournal(List<JournalPage> pages) {
         return client.postResource("journalpages", pages, Long.class);

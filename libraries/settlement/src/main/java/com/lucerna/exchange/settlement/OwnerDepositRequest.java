@@ -11,7 +11,7 @@ import com.lucerna.exchange.protocol.OwnerStatement;
  * @param requestId unique within the account; a repeated request returns the first deposit
  */
 public record OwnerDepositRequest(int accountId, long requestId, long amount, Ed25519Signature signature) {
-    /** Each deposit and funding is stored for good, so none may be smaller. */
+    /** Each funding is stored for good, so none may be smaller. */
     public static final long MIN_AMOUNT = 10_000_000;
 
     public static OwnerDepositRequest signRequest(

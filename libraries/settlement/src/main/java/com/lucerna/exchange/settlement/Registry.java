@@ -22,7 +22,7 @@ public interface Registry {
     /** Returns the vault, the last deposit number and the latest epoch. */
     RegistryStatus getStatus();
 
-    /** Returns up to {@code limit} deposits with consecutive numbers from {@code afterNumber + 1}. The first is 1. */
+    /** Returns up to {@code limit} deposits with consecutive numbers from {@code afterNumber + 1}. The first is 1. If that deposit is pruned, they start at the oldest that is not. */
     List<Deposit> getDeposits(long afterNumber, int limit);
 
     /** Like {@link #getDeposits}, with the request of each deposit if the registry tells it. The client needs an operator's certificate. */
@@ -89,8 +89,11 @@ public interface Registry {
     /** Returns the present receipt. If {@code earlier} proves that entries are lost, the registry stops answering. */
     JournalReceipt renewReceipt(JournalReceipt earlier);
 
-    /** Returns a page of the journal's entries in ({@code afterCount}, {@code lastCount}]. Over HTTP it needs an operator's certificate. */
+    /** Returns a page of the journal's entries in ({@code afterCount}, {@code lastCount}], from the snapshot on if that has replaced the first. Over HTTP it needs an operator's certificate. */
     JournalPage getJournalPage(long afterCount, long lastCount);
+
+    /** Returns how many of the first {@code entryCount} entries a snapshot among them has replaced. Over HTTP it needs an operator's certificate. */
+    long getJournalBase(long entryCount);
 
     /** Appends the lost entries in {@code pages} that continue the journal, and returns its number of entries. */
     long restoreJournal(List<JournalPage> pages);

@@ -41,7 +41,10 @@ final class AccountIdLimit {
 
     void checkAnnouncement(Announcement announcement) {
         if (announcement.rulesVersion() < LARGE_ID_RULES_VERSION
-                && tables.queryLong("SELECT max(account_id) FROM deposits") > MAX_SMALL_ID) {
+                && Math.max(
+                                tables.queryLong("SELECT max(account_id) FROM deposits"),
+                                tables.queryLong("SELECT max_account_id FROM pruned_deposits"))
+                        > MAX_SMALL_ID) {
             throw new RegistryRefusalException(
                     RefusalCode.INVALID_REQUEST,
                     "an account id above " + MAX_SMALL_ID + " has a deposit, which exceeds the limits of rulesVersion="

@@ -72,7 +72,7 @@ final class ConfirmingRoutes implements Routes {
             case "POST journalpages" -> {
                 List<JournalPage> pages = List.of(RegistryRoutes.parseJson(body, JournalPage[].class));
                 operator.ifPresent(identity -> branches.addReturnedPages(identity, pages));
-                return registry.restoreJournal(pages);
+                return registry.restoreJournal(pages, confirmation.hasEverMatched());
             }
             case "POST losses" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
@@ -157,7 +157,7 @@ final class ConfirmingRoutes implements Routes {
                         .findPart(RegistryRoutes.parsePage(uri).after(), firstPageIndex)
                         .orElseThrow(() -> RegistryRoutes.createNotFound("the leader has no later balances"));
             }
-            case "GET journalpages/{id}", "POST balancepages" -> {
+            case "GET journalpages/{id}", "GET journalbase/{id}", "POST balancepages" -> {
                 checkRole(source, PeerIdentity.Role.OPERATOR);
                 return handler.get();
             }

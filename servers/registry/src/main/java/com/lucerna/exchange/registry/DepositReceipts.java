@@ -45,8 +45,11 @@ final class DepositReceipts {
     DepositReceipt.Page createPage(long afterNumber) {
         RequestChecks.checkRange("after", afterNumber, 0, Long.MAX_VALUE);
         List<DepositReceipt> receipts = new ArrayList<>();
-        for (long number = afterNumber;
-                number < ledger.getLastDepositNumber() && number - afterNumber < Registry.MAX_PAGE_LENGTH;
+        // A receipt states the total at the deposit before its first, which must not be pruned.
+        long prunedNumber = tables.queryLong("SELECT last_number FROM pruned_deposits");
+        long startNumber = Math.max(afterNumber, prunedNumber == 0 ? 0 : prunedNumber + 1);
+        for (long number = startNumber;
+                number < ledger.getLastDepositNumber() && number - startNumber < Registry.MAX_PAGE_LENGTH;
                 number = receipts.getLast().getLastNumber()) {
             receipts.add(createReceipt(number));
         }

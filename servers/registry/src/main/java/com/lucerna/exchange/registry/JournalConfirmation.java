@@ -113,7 +113,11 @@ final class JournalConfirmation {
 
     /** Gives up the receipt of one of {@link #listAwaitedOperators}. The next leader needs a new declaration, because its journal may be older. */
     synchronized void declareLost(String operatorName) {
-        if (listAwaitedOperators().contains(operatorName)) {
+        List<String> awaitedNames = listAwaitedOperators();
+        if (awaitedNames.contains(operatorName)) {
+            if (awaitedNames.size() == 1) {
+                registry.voidLaterReceipts();
+            }
             lostNames.add(operatorName);
             LOGGER.warn("the administrator has given up the receipt of {}", operatorName);
         } else if (!lostNames.contains(operatorName)) {
@@ -134,6 +138,11 @@ final class JournalConfirmation {
     /** Only an active leader requests deposits, and it requests those after the last one that its engine has credited. */
     synchronized void addDepositCursor(PeerIdentity leader, long cursor) {
         depositCursorsByGeneration.merge(leader.generation(), cursor, Math::max);
+    }
+
+    /** Returns whether the receipts have matched at any time since this leader started. */
+    boolean hasEverMatched() {
+        return stage != Stage.UNCONFIRMED;
     }
 
     /** No stage holds while a leader has credited a deposit that the journal lacks. */

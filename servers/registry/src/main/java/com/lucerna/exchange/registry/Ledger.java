@@ -60,7 +60,7 @@ final class Ledger {
     }
 
     boolean hasTotals() {
-        return tables.queryLong("SELECT count(*) FROM totals") > 0;
+        return tables.getAppliedEntries().isComplete() && tables.queryLong("SELECT count(*) FROM totals") > 0;
     }
 
     void putTotals(long mintedTotal, long paidTotal) {
@@ -204,7 +204,7 @@ final class Ledger {
             }
             return earlier.get();
         }
-        walletRequests.checkOutsideLostRanges(accountId, requestId);
+        walletRequests.checkOutsideRanges(accountId, requestId);
         Wallet wallet = getWallet(accountId);
         if (amount > wallet.balance()) {
             throw new RegistryRefusalException(

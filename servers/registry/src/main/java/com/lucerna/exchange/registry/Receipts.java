@@ -28,7 +28,7 @@ final class Receipts {
         return new JournalReceipt(
                         getLossCount(),
                         tables.getEntryCount(),
-                        tables.getHashPrefix(tables.getEntryCount()),
+                        tables.getHead().getHashPrefix(),
                         lastNumber,
                         ledger.getDepositedTotal(lastNumber),
                         Digest.ZERO)
@@ -64,8 +64,7 @@ final class Receipts {
     /** A void receipt still protects its deposit numbers: its operator may have been down when the loss was accepted. */
     boolean provesLoss(JournalReceipt receipt) {
         return receipt.entryCount() > 0
-                && (receipt.entryCount() > tables.getEntryCount()
-                        || receipt.hashPrefix() != tables.getHashPrefix(receipt.entryCount()))
+                && !tables.getAppliedEntries().containsPrefix(receipt.entryCount(), receipt.hashPrefix())
                 && receipt.verifyTag(secret)
                 && (receipt.lossCount() >= getLossCount()
                         || receipt.lastDepositNumber() > ledger.getLastDepositNumber())

@@ -80,6 +80,7 @@ final class RegistryRoutes implements Routes {
             case "POST receipts" -> registry.renewReceipt(parseJson(body, JournalReceipt.class));
             case "GET journalpages/{id}" ->
                 registry.getJournalPage(parsePage(uri).after(), parseLong("lastCount", path.group(2)));
+            case "GET journalbase/{id}" -> registry.getJournalBase(parseLong("entryCount", path.group(2)));
             case "POST journalpages" -> registry.restoreJournal(List.of(parseJson(body, JournalPage[].class)));
             case "GET keychanges" -> registry.getKeyChanges();
             case "POST keychanges" -> {

@@ -113,7 +113,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     /** Applies the journal, and checks {@code savedReceipt} before the first answer. An empty journal has lost its entries. */
     synchronized void catchUp(JournalReceipt savedReceipt) {
         tables.catchUp();
-        if (!hasTotals) {
+        if (!hasAllTables()) {
             hasTotals = tables.computeReadOnly(() -> {
                 receipts.checkReceipt(savedReceipt);
                 return ledger.hasTotals();
@@ -124,11 +124,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     /** Returns whether the registry has caught up, has lost nothing, and its journal accepts entries. */
     public boolean isHealthy() {
-        return hasTotals && tables.isWritable() && findLostReceipt().isEmpty();
+        return hasAllTables() && tables.isWritable() && findLostReceipt().isEmpty();
     }
 
     boolean lacksFirstEntries() {
-        return hasCaughtUp && !hasTotals;
+        return hasCaughtUp && !hasAllTables();
     }
 
     /** Returns a receipt for entries that the journal lacks. While there is one, the registry answers nothing. */
@@ -147,7 +147,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     /** Like {@link #getClusters}, but it also answers while a receipt proves a loss. */
     ClusterHistory readClusters() {
-        if (!hasTotals) {
+        if (!hasAllTables()) {
             throw new RegistryUnavailableException(RegistryUnavailableException.LOST_ENTRIES);
         }
         return tables.computeReadOnly(clusters::getHistory);
@@ -185,6 +185,16 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return new LossAcceptance(tables, ledger, receipts, depositReceipts, loggedDeposits).acceptLoss(credited);
     }
 
+    /** Voids every receipt for entries that the journal lacks, as {@link #acceptLoss} does. */
+    void voidLaterReceipts() {
+        runInTransaction(() -> receipts.acceptLoss(JournalReceipt.NONE));
+    }
+
+    public JournalCompaction createCompaction(JournalCompaction.Thresholds thresholds) {
+        return new JournalCompaction(
+                this, tables, new DepositPruning(tables, ledger, checkpoints), receipts, thresholds);
+    }
+
     /** Keeps {@code deposits} in memory for the next {@link #acceptLoss}. */
     public DepositLogs.JournalEnd addLoggedDeposits(List<Deposit> deposits) {
         checkCaughtUp();
@@ -211,8 +221,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         RequestChecks.checkRange("lastCount", lastCount, 1, tables.getEntryCount());
         RequestChecks.checkRange("after", afterCount, 0, lastCount - 1);
         List<JournalEntry> entries = journal.readEntries(afterCount, /* hasAttachments= */ false).stream()
-                .limit(lastCount - afterCount)
+                .takeWhile(entry -> entry.previousHead().entryCount() < lastCount)
                 .toList();
+        if (entries.isEmpty()) {
+            throw new RegistryUnavailableException("a snapshot has replaced the entries up to lastCount=" + lastCount);
+        }
         byte[] content =
                 new CanonicalWriter().writeList(entries, JournalEntry::writeTo).toBytes();
         JournalHead head = entries.getLast().computeHead();
@@ -225,10 +238,22 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     @Override
+    public long getJournalBase(long entryCount) {
+        return tables.getAppliedEntries().getBaseCount(entryCount);
+    }
+
+    @Override
     public long restoreJournal(List<JournalPage> pages) {
+        return restoreJournal(pages, /* isConfirmed= */ false);
+    }
+
+    /** No hash links a returned snapshot to the journal, so it replaces none that the operators have confirmed. */
+    long restoreJournal(List<JournalPage> pages, boolean isConfirmed) {
         checkCaughtUp();
         if (lacksFirstEntries() || findLostReceipt().isPresent()) {
-            tables.restoreEntries(decodeEntries(pages));
+            tables.restoreEntries(
+                    decodeEntries(pages),
+                    isConfirmed ? Long.MAX_VALUE : tables.computeReadOnly(receipts::getLossCount));
         }
         return tables.getEntryCount();
     }
@@ -421,7 +446,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         tables.close();
     }
 
-    private <T> T computeInTransaction(Supplier<T> body) {
+    private boolean hasAllTables() {
+        return hasTotals && tables.getAppliedEntries().isComplete();
+    }
+
+    <T> T computeInTransaction(Supplier<T> body) {
         checkCaughtUp();
         return tables.computeInTransaction(() -> {
             checkNoLoss();

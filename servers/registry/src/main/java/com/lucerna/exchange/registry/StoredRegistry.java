@@ -31,7 +31,12 @@ public final class StoredRegistry implements AutoCloseable {
     private static final long BALANCE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** What a leader has learned from the operators. A new term starts without it, because its journal may be older. */
-    private record Leadership(long term, JournalConfirmation confirmation, ReceiptQuorum quorum, Routes routes) {
+    private record Leadership(
+            long term,
+            JournalConfirmation confirmation,
+            ReceiptQuorum quorum,
+            Routes routes,
+            JournalCompaction compaction) {
         Optional<String> findAlarm() {
             return confirmation.findAlarm().or(quorum::findAlarm);
         }
@@ -46,6 +51,7 @@ public final class StoredRegistry implements AutoCloseable {
     private final Path lostReceiptFile;
     private volatile JournalReceipt savedReceipt;
     private volatile @Nullable Leadership leadership;
+    private volatile JournalCompaction.Thresholds compactionThresholds = JournalCompaction.Thresholds.DEFAULT;
     private volatile boolean isMigrated;
     private volatile boolean hasJoined;
     private boolean isMarked;
@@ -120,7 +126,24 @@ public final class StoredRegistry implements AutoCloseable {
         replication.markTablesBuilt();
         long term = replication.getLeaderTerm();
         if (term != Replication.NO_TERM) {
-            startLeadership(term);
+            compactJournal(startLeadership(term));
+        }
+    }
+
+    /** Takes effect in the next leadership. */
+    void setCompactionThresholds(JournalCompaction.Thresholds thresholds) {
+        compactionThresholds = thresholds;
+    }
+
+    /** Each step waits for the receipts of the last, so the operators' copies keep up, and a majority has each snapshot that ends. */
+    private void compactJournal(Leadership current) {
+        JournalCompaction compaction = current.compaction();
+        if (compaction.isDue()
+                && registry.isHealthy()
+                && current.confirmation().hasReached(JournalConfirmation.Stage.COMPLETE)
+                && current.quorum().isCovered(compaction.getLastStepCount(), ReceiptQuorum.Purpose.TRANSFER)
+                && (compaction.hasEverStarted() || replication.canPeersApplySnapshots())) {
+            compaction.runStep();
         }
     }
 
@@ -169,7 +192,12 @@ public final class StoredRegistry implements AutoCloseable {
         }
         confirmation.markStarted();
         var quorum = new ReceiptQuorum(registry, SystemNanoClock.INSTANCE, ReceiptQuorum.COVERAGE_TIMEOUT);
-        current = new Leadership(term, confirmation, quorum, new ConfirmingRoutes(registry, confirmation, quorum));
+        current = new Leadership(
+                term,
+                confirmation,
+                quorum,
+                new ConfirmingRoutes(registry, confirmation, quorum),
+                registry.createCompaction(compactionThresholds));
         leadership = current;
         return current;
     }

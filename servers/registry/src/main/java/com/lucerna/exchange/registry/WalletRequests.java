@@ -4,13 +4,23 @@ import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Optional;
 
 /**
- * The request ids that each wallet has used. For lost deposits of which an earlier release restored only the sum, it has the latest ids and a
- * range that includes the others. The caller holds a transaction.
+ * The request ids that each wallet has used. Of pruned deposits, and of lost ones whose sum an earlier release restored, it has only
+ * ranges that include the ids. The caller holds a transaction.
  */
 record WalletRequests(JournaledTables tables) {
+    /** Ids share a range only if they agree in this many leading bits, so counters, times of any unit and random ids stay apart. */
+    private static final int BUCKET_BITS = 7;
+
+    private record Range(long minRequestId, long maxRequestId) {
+        static Range mapRange(ResultSet row) throws SQLException {
+            return new Range(row.getLong(1), row.getLong(2));
+        }
+    }
 
     Optional<Deposit> findDeposit(int accountId, long requestId) {
         return tables.findRow(
@@ -20,19 +30,47 @@ record WalletRequests(JournaledTables tables) {
                 requestId);
     }
 
-    /** Throws if a lost deposit that {@link #findDeposit} does not return may have had {@code requestId}. */
-    void checkOutsideLostRanges(int accountId, long requestId) {
-        Optional<String> range =
-                tables.findRow(row -> "[" + row.getLong(1) + ", " + row.getLong(2) + "]", """
+    void addPrunedRequest(int accountId, long requestId) {
+        Range range = findPrunedRange(accountId, requestId).orElse(new Range(requestId, requestId));
+        tables.putRow(
+                "pruned_request_ranges",
+                accountId,
+                computeBucket(requestId),
+                Math.min(range.minRequestId(), requestId),
+                Math.max(range.maxRequestId(), requestId));
+    }
+
+    /** Throws if a deposit that {@link #findDeposit} does not return may have had {@code requestId}. */
+    void checkOutsideRanges(int accountId, long requestId) {
+        findPrunedRange(accountId, requestId)
+                .filter(range -> range.minRequestId() <= requestId && requestId <= range.maxRequestId())
+                .ifPresent(range -> refuseRequest(accountId, requestId, range, "pruned old deposits"));
+        tables.findRow(Range::mapRange, """
                 SELECT min_request_id, max_request_id FROM lost_request_ranges
                 WHERE account_id = ? AND ? BETWEEN min_request_id AND max_request_id
-                ORDER BY min_request_id, max_request_id DESC""", accountId, requestId);
-        if (range.isPresent()) {
-            throw new RegistryRefusalException(
-                    RefusalCode.REQUEST_ID_REUSED,
-                    "requestId=" + requestId
-                            + " may have executed before the registry lost entries, which the statement of accountId="
-                            + accountId + " shows; a new deposit needs a requestId outside " + range.get());
-        }
+                ORDER BY min_request_id, max_request_id DESC""", accountId, requestId)
+                .ifPresent(range -> refuseRequest(accountId, requestId, range, "lost entries"));
+    }
+
+    private Optional<Range> findPrunedRange(int accountId, long requestId) {
+        return tables.findRow(
+                Range::mapRange,
+                "SELECT min_request_id, max_request_id FROM pruned_request_ranges WHERE account_id = ? AND bucket = ?",
+                accountId,
+                computeBucket(requestId));
+    }
+
+    private static long computeBucket(long requestId) {
+        int bitLength = Long.SIZE - Long.numberOfLeadingZeros(requestId < 0 ? ~requestId : requestId);
+        return requestId & (-1L << Math.max(0, bitLength - BUCKET_BITS));
+    }
+
+    private static void refuseRequest(int accountId, long requestId, Range range, String cause) {
+        throw new RegistryRefusalException(
+                RefusalCode.REQUEST_ID_REUSED,
+                "requestId=" + requestId + " may have executed before the registry " + cause
+                        + ", which the statement of accountId=" + accountId
+                        + " shows; a new deposit needs a requestId outside [" + range.minRequestId() + ", "
+                        + range.maxRequestId() + "]");
     }
 }

@@ -90,6 +90,21 @@ CREATE TABLE lost_request_ranges (
     max_request_id INTEGER NOT NULL,
     PRIMARY KEY (account_id, min_request_id, max_request_id)
 ) STRICT;
+CREATE TABLE pruned_deposits (
+    row_id INTEGER PRIMARY KEY,
+    last_number INTEGER NOT NULL,
+    max_account_id INTEGER NOT NULL
+) STRICT;
+CREATE TRIGGER prune_deposits AFTER INSERT ON pruned_deposits BEGIN
+    DELETE FROM deposits WHERE number <= NEW.last_number;
+END;
+CREATE TABLE pruned_request_ranges (
+    account_id INTEGER NOT NULL,
+    bucket INTEGER NOT NULL,
+    min_request_id INTEGER NOT NULL,
+    max_request_id INTEGER NOT NULL,
+    PRIMARY KEY (account_id, bucket)
+) STRICT;
 CREATE VIEW wallet_requests AS
     SELECT account_id, request_id, number, amount FROM deposits INDEXED BY deposits_by_request WHERE request_id IS NOT NULL
     UNION ALL SELECT account_id, request_id, number, amount FROM restored_requests;

@@ -176,9 +176,9 @@ class DiskFaultTest {
                 .hasMessage(getFile("local") + " belongs to exchangeId=other, expected=test");
         try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + getFile("local"));
                 Statement statement = connection.createStatement()) {
-            statement.executeUpdate("PRAGMA user_version = 3");
+            statement.executeUpdate("PRAGMA user_version = 4");
         }
-        assertThatThrownBy(this::restartAndTransfer).hasMessageContaining("schemaVersion=3");
+        assertThatThrownBy(this::restartAndTransfer).hasMessageContaining("schemaVersion=4");
     }
 
     @ParameterizedTest

@@ -22,4 +22,9 @@ record InterceptedJournal(Journal journal, Consumer<Runnable> interceptor) imple
     public void appendEntries(List<JournalEntry> entries) {
         interceptor.accept(() -> journal.appendEntries(entries));
     }
+
+    @Override
+    public void replaceEntries(List<JournalEntry> entries) {
+        interceptor.accept(() -> journal.replaceEntries(entries));
+    }
 }

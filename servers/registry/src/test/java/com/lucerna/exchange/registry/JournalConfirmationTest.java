@@ -128,7 +128,7 @@ class JournalConfirmationTest {
 
         sendRequest(administrator, "POST", "lostoperators", lost);
 
-        assertThat(presentReceipt(1, 1, JournalReceipt.NONE)).isEqualTo(receipt);
+        assertThat(presentReceipt(1, 1, JournalReceipt.NONE).lossCount()).isEqualTo(1);
         assertThat(claimWithdrawal()).isEqualTo(100);
     }
 

@@ -15,6 +15,8 @@ import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.JournalPage;
+import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.JsonHttpClient;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
@@ -43,6 +45,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the registry has committed survives any fault of one replica, without any operator. */
 class ReplicatedRegistryTest {
+    private static final JournalCompaction.Thresholds SMALL_THRESHOLDS = new JournalCompaction.Thresholds(2_000, 2, 20);
+
     @TempDir
     Path directory;
 
@@ -99,6 +103,53 @@ class ReplicatedRegistryTest {
         cluster.startReplicas(0);
 
         transferFunds(cluster.waitForLeader(0));
+    }
+
+    @Test
+    void replicasBehindASnapshotCatchUpAndTakeItBackFromAnOperator() throws IOException {
+        startAndFundVault();
+        checkTransfers();
+        cluster.stopReplicas(0, 1, 2);
+        List<Runnable> rollbacks = List.of(cluster.saveDisk(0), cluster.saveDisk(1), cluster.saveDisk(2));
+        IntStream.range(0, 3)
+                .forEach(id -> cluster.launchReplica(id, stored -> {
+                    stored.setCompactionThresholds(SMALL_THRESHOLDS);
+                    stored.catchUp();
+                }));
+        SqliteRegistry leader = cluster.waitForLeader(0);
+        try (var operators = cluster.startOperators()) {
+            operators.waitForConfirmation();
+            transferUntilCompacted(leader);
+            cluster.stopReplicas(2);
+            transferUntilCompacted(leader);
+        }
+        cluster.startReplicas(2);
+        checkTransfers();
+        long entryCount = leader.getEntryCount();
+        List<JournalPage> pages = List.of(leader.getJournalPage(0, entryCount));
+        JournalReceipt receipt = leader.renewReceipt(JournalReceipt.NONE);
+        cluster.stopReplicas(0, 1, 2);
+        rollbacks.forEach(Runnable::run);
+        cluster.startReplicas(0, 1, 2);
+        SqliteRegistry oldLeader = cluster.waitForLeader(0);
+        assertThatThrownBy(() -> oldLeader.renewReceipt(receipt)).hasMessageContaining("lacks confirmed entries");
+
+        assertThat(oldLeader.restoreJournal(pages)).isEqualTo(entryCount);
+
+        RegistryFixture.registerWithdrawal(oldLeader, 1, requestId, withdrawnTotal);
+        checkTransfers();
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    /** Returns once a snapshot has replaced an entry that is appended after this call. */
+    private void transferUntilCompacted(SqliteRegistry leader) {
+        long entryCount = leader.getEntryCount();
+        cluster.waitUntil("a snapshot is complete", () -> {
+            if (!leader.createCompaction(SMALL_THRESHOLDS).isDue()) {
+                transferFunds(cluster.waitForLeader(0));
+            }
+            return leader.getJournalBase(Long.MAX_VALUE) > entryCount;
+        });
     }
 
     @Test

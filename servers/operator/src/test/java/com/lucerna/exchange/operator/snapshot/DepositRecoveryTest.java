@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.registry.JournalCompaction;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.journal.JournalHead;
@@ -106,6 +107,39 @@ class DepositRecoveryTest {
             assertThat(journal.getHead()).isEqualTo(expectedHead);
         }
         assertThat(depositFunds(3, 1).number()).isEqualTo(expectedDeposits.size() + 1);
+    }
+
+    @Test
+    void copyStaysBoundedAndReturnsACompactedJournal() {
+        int minJournalBytes = 64 << 10;
+        var oldJournal = new MemoryJournal(GENESIS.exchangeId());
+        oldJournal.appendEntries(journal.readEntries(0, /* hasAttachments= */ true));
+        JournalCompaction compaction =
+                registry.createCompaction(new JournalCompaction.Thresholds(minJournalBytes, 1, 2));
+        var operator = new ReceiptFile(registry, directory);
+        Deposit deposit = depositFunds(1, 60);
+        for (int keyId = 1; keyId <= 10_000; keyId++) {
+            registry.postKeyChanges(new KeyChanges(keyId, List.of()));
+            if (compaction.isDue()) {
+                compaction.runStep();
+            }
+            if (keyId % 50 == 0) {
+                assertThat(operator.renewReceipt()).isTrue();
+                assertThat(directory.resolve("registry-journal").toFile().length())
+                        .isLessThan(3L * minJournalBytes);
+            }
+        }
+        JournalReceipt receipt = registry.renewReceipt(JournalReceipt.NONE);
+        registry.close();
+        registry = new SqliteRegistry(oldJournal, GENESIS);
+        registry.catchUp();
+
+        assertThatThrownBy(new ReceiptFile(registry, directory)::renewReceipt)
+                .hasMessageContaining("lacks confirmed entries");
+
+        assertThat(depositFunds(1, 60)).isEqualTo(deposit);
+        assertThat(registry.renewReceipt(receipt)).isEqualTo(receipt);
+        assertThat(registry.getKeyChanges().maxIssuedKeyId()).isEqualTo(10_000);
     }
 
     @Test

@@ -32,7 +32,7 @@ public final class DatabaseFiles {
         deleteDatabase(partialFile);
         try {
             try (Database source = openInStoredMode(file)) {
-                if (source.queryLong("PRAGMA user_version") == SqliteJournal.SCHEMA_VERSION) {
+                if (SqliteJournal.isJournalVersion(source.queryLong("PRAGMA user_version"))) {
                     copyJournal(new SqliteJournal(source), partialFile);
                 } else {
                     source.executeUpdate("VACUUM INTO ?", partialFile.toString());
@@ -53,7 +53,7 @@ public final class DatabaseFiles {
         config.setSynchronous(SQLiteConfig.SynchronousMode.OFF);
         try (var target = new Database(targetFile.toString(), config)) {
             SqliteJournal.createSchema(target, source.getExchangeId());
-            source.copyEntries(new SqliteJournal(target)::appendEntries);
+            source.copyEntries(new SqliteJournal(target)::importEntries);
         }
     }
 
@@ -67,7 +67,7 @@ public final class DatabaseFiles {
             }
             var journal = new SqliteJournal(copy);
             journal.verifyEntries();
-            if (version != SqliteJournal.SCHEMA_VERSION || journal.getHead().entryCount() == 0) {
+            if (!SqliteJournal.isJournalVersion(version) || journal.getHead().entryCount() == 0) {
                 throw new DamagedJournalException("it has schemaVersion=" + version + " entryCount="
                         + journal.getHead().entryCount());
             }

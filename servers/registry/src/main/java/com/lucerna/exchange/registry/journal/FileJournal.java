@@ -50,6 +50,14 @@ public final class FileJournal implements Journal {
         });
     }
 
+    @Override
+    public void replaceEntries(List<JournalEntry> entries) {
+        callJournal(opened -> {
+            opened.replaceEntries(entries);
+            return true;
+        });
+    }
+
     /** Renames the file, so that the journal is empty, and returns its new path. */
     public synchronized Path discardJournal() {
         close();
@@ -109,9 +117,9 @@ public final class FileJournal implements Journal {
                 SqliteJournal.createSchema(database, exchangeId);
             } else if (version < 0 || version > MAX_PLAUSIBLE_SCHEMA_VERSION) {
                 throw new DamagedJournalException("no release has schemaVersion=" + version);
-            } else if (version != SqliteJournal.SCHEMA_VERSION) {
-                throw new UserInputException(file + " has schemaVersion=" + version + "; this release reads 1 and "
-                        + SqliteJournal.SCHEMA_VERSION);
+            } else if (!SqliteJournal.isJournalVersion(version)) {
+                throw new UserInputException(file + " has schemaVersion=" + version + "; this release reads 1 to "
+                        + SqliteJournal.COMPACTED_SCHEMA_VERSION);
             }
             DatabaseFiles.checkIntegrity(database);
             var opened = new SqliteJournal(database);

@@ -56,6 +56,11 @@ public record JournalEntry(JournalHead previousHead, byte[] rows, Digest attachm
         return new JournalHead(previousHead.entryCount() + 1, new Digest(hash.digest(rows)));
     }
 
+    /** Returns whether further entries lie between {@code head} and this one. */
+    public boolean isBeyond(JournalHead head) {
+        return previousHead.entryCount() > head.entryCount();
+    }
+
     public void checkFollows(JournalHead head) {
         if (!previousHead.equals(head)) {
             throw new RegistryUnavailableException(

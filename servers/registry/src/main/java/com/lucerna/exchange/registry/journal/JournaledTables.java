@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,7 @@ public final class JournaledTables implements AutoCloseable {
     private final Journal journal;
     private final Database database;
     private final List<TableRow> pendingRows = new ArrayList<>();
-    private final LongArrayList hashPrefixes = new LongArrayList();
+    private final AppliedEntries appliedEntries;
     private final Map<String, Long> lastChangesByTable = new HashMap<>();
     private byte[] pendingAttachment = JournalEntry.NO_ATTACHMENT;
     private byte[] attachment = JournalEntry.NO_ATTACHMENT;
@@ -46,10 +45,12 @@ public final class JournaledTables implements AutoCloseable {
     public JournaledTables(Journal journal, String exchangeId, String schema) {
         this.journal = journal;
         appliedHead = JournalHead.createEmpty(exchangeId);
+        appliedEntries = new AppliedEntries(appliedHead);
         var config = new SQLiteConfig();
         config.setCacheSize(-CACHE_KIB);
         database = new Database("", config);
         database.executeScript(schema);
+        database.executeScript(SnapshotMarker.SCHEMA);
     }
 
     /** Returns false from a failure of the journal until the next successful {@link #catchUp}. */
@@ -65,9 +66,12 @@ public final class JournaledTables implements AutoCloseable {
         return appliedHead.entryCount();
     }
 
-    /** Returns the first 8 bytes of the hash after {@code entryCount} entries, which is 1 to {@link #getEntryCount}. */
-    public synchronized long getHashPrefix(long entryCount) {
-        return hashPrefixes.getLong(Math.toIntExact(entryCount - 1));
+    public JournalHead getHead() {
+        return appliedHead;
+    }
+
+    public AppliedEntries getAppliedEntries() {
+        return appliedEntries;
     }
 
     /** Returns the count of entries up to the last one that changed {@code tableName}, or 0. */
@@ -80,7 +84,7 @@ public final class JournaledTables implements AutoCloseable {
         JournalHead previous = entry.previousHead();
         return previous.entryCount() >= 1
                 && previous.entryCount() <= getEntryCount()
-                && previous.getHashPrefix() != getHashPrefix(previous.entryCount());
+                && !appliedEntries.containsPrefix(previous.entryCount(), previous.getHashPrefix());
     }
 
     /** Applies the entries that the tables lack. No query waits for the journal meanwhile. */
@@ -113,11 +117,21 @@ public final class JournaledTables implements AutoCloseable {
         return outcome.result();
     }
 
-    /** Appends those of the consecutive {@code entries} that continue the journal. */
-    public void restoreEntries(List<JournalEntry> entries) {
+    /**
+     * Appends those of the consecutive {@code entries} that continue the journal. If all are beyond its end, they replace it from the
+     * start of a snapshot with at least {@code minLossCount} accepted losses.
+     */
+    public void restoreEntries(List<JournalEntry> entries, long minLossCount) {
         synchronized (writeLock) {
             List<JournalEntry> missingEntries = new ArrayList<>();
-            JournalHead head = appliedHead;
+            JournalHead head = entries.stream()
+                    .filter(_ -> entries.getFirst().isBeyond(appliedHead))
+                    .filter(entry -> SnapshotMarker.findMarker(entry)
+                            .filter(marker -> !marker.isEnd() && marker.lossCount() >= minLossCount)
+                            .isPresent())
+                    .map(JournalEntry::previousHead)
+                    .findFirst()
+                    .orElse(appliedHead);
             for (JournalEntry entry : entries) {
                 if (entry.previousHead().equals(head)) {
                     missingEntries.add(entry);
@@ -133,7 +147,10 @@ public final class JournaledTables implements AutoCloseable {
 
     /** Inserts a row, or replaces the one with its primary key. */
     public void putRow(String tableName, @Nullable Object... values) {
-        var row = new TableRow(tableName, Arrays.asList(values));
+        putRow(new TableRow(tableName, Arrays.asList(values)));
+    }
+
+    void putRow(TableRow row) {
         row.applyTo(database);
         pendingRows.add(row);
     }
@@ -179,6 +196,10 @@ public final class JournaledTables implements AutoCloseable {
         }
     }
 
+    List<String> listTableNames() {
+        return database.queryRows(row -> row.getString(1), "SELECT name FROM sqlite_schema WHERE type = 'table'");
+    }
+
     private synchronized <T> Outcome<T> prepareTransaction(Supplier<T> body) {
         try {
             T result = database.computeAndRollBack(body);
@@ -198,7 +219,11 @@ public final class JournaledTables implements AutoCloseable {
             throw new RegistryUnavailableException("the journal is unavailable");
         }
         try {
-            journal.appendEntries(entries);
+            if (entries.getFirst().isBeyond(appliedHead)) {
+                journal.replaceEntries(entries);
+            } else {
+                journal.appendEntries(entries);
+            }
             applyEntries(entries);
         } catch (RuntimeException e) {
             LOGGER.error("cannot append to the journal: {}", e.getMessage());
@@ -218,7 +243,9 @@ public final class JournaledTables implements AutoCloseable {
                     isBehind;
                     isBehind = appliedHead.entryCount() < head.entryCount()) {
                 List<JournalEntry> page = journal.readEntries(appliedHead.entryCount(), /* hasAttachments= */ true);
-                if (page.isEmpty() || !page.getFirst().previousHead().equals(appliedHead)) {
+                if (page.isEmpty()
+                        || !(page.getFirst().previousHead().equals(appliedHead)
+                                || page.getFirst().isBeyond(appliedHead))) {
                     throw new UserInputException("the journal has lost entries while in use: it ends at " + head
                             + ", expected=" + appliedHead + "; start this server again, and it catches up");
                 }
@@ -229,6 +256,11 @@ public final class JournaledTables implements AutoCloseable {
     }
 
     private synchronized void applyEntries(List<JournalEntry> entries) {
+        if (entries.getFirst().isBeyond(appliedHead)) {
+            appliedEntries.restartAt(entries.getFirst().previousHead());
+            attachment = JournalEntry.NO_ATTACHMENT;
+            listTableNames().forEach(name -> database.executeScript("DELETE FROM " + name));
+        }
         database.runInTransaction(() ->
                 entries.forEach(entry -> entry.decodeRows().forEach(row -> {
                     row.applyTo(database);
@@ -239,7 +271,7 @@ public final class JournaledTables implements AutoCloseable {
 
     private void markApplied(JournalEntry entry) {
         appliedHead = entry.computeHead();
-        hashPrefixes.addLong(appliedHead.getHashPrefix());
+        appliedEntries.addEntry(entry, appliedHead);
         if (!entry.attachmentDigest().equals(Digest.ZERO)) {
             attachment = entry.attachment();
         }

@@ -20,7 +20,7 @@ public final class MemoryJournal implements Journal {
     @Override
     public synchronized List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments) {
         return entries.stream()
-                .skip(skippedCount)
+                .dropWhile(entry -> entry.previousHead().entryCount() < skippedCount)
                 .map(entry -> hasAttachments ? entry : entry.withAttachment(JournalEntry.NO_ATTACHMENT))
                 .toList();
     }
@@ -34,11 +34,20 @@ public final class MemoryJournal implements Journal {
         }
         entries.addAll(newEntries);
         head = newHead;
+        newEntries.forEach(entry -> SnapshotMarker.findBaseCount(entry)
+                .ifPresent(count -> entries.removeIf(old -> old.previousHead().entryCount() < count)));
+    }
+
+    @Override
+    public synchronized void replaceEntries(List<JournalEntry> newEntries) {
+        entries.clear();
+        head = newEntries.getFirst().previousHead();
+        appendEntries(newEntries);
     }
 
     /** Keeps only the first {@code entryCount} entries, as an old disk does. */
     public synchronized void truncateEntries(long entryCount) {
-        while (entries.size() > entryCount) {
+        while (head.entryCount() > entryCount) {
             head = entries.removeLast().previousHead();
         }
     }

@@ -9,6 +9,12 @@ import java.util.function.Consumer;
 final class SqliteJournal implements Journal {
     static final int SCHEMA_VERSION = 2;
 
+    /** Such a file has the table {@code base}. An earlier release refuses it, and would otherwise take it for damaged. */
+    static final int COMPACTED_SCHEMA_VERSION = 3;
+
+    /** Each append deletes at most this many obsolete entries, so that none stalls the replica. */
+    private static final int DELETE_LIMIT = 1_000;
+
     /** A page exceeds this only if it has one entry. */
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -38,6 +44,10 @@ final class SqliteJournal implements Journal {
         });
     }
 
+    static boolean isJournalVersion(long schemaVersion) {
+        return schemaVersion == SCHEMA_VERSION || schemaVersion == COMPACTED_SCHEMA_VERSION;
+    }
+
     String getExchangeId() {
         return exchangeId;
     }
@@ -49,6 +59,11 @@ final class SqliteJournal implements Journal {
 
     @Override
     public synchronized List<JournalEntry> readEntries(long skippedCount, boolean hasAttachments) {
+        // The transaction keeps another process from deleting the entries after the base.
+        return database.computeAndRollBack(() -> readPage(Math.max(skippedCount, getBaseCount()), hasAttachments));
+    }
+
+    private List<JournalEntry> readPage(long skippedCount, boolean hasAttachments) {
         return database.queryRows(
                 row -> new JournalEntry(
                         getHeadAt(row.getLong(1) - 1),
@@ -66,7 +81,27 @@ final class SqliteJournal implements Journal {
 
     @Override
     public synchronized void appendEntries(List<JournalEntry> entries) {
-        database.runInTransaction(() -> entries.forEach(this::insertEntry));
+        database.runInTransaction(() -> {
+            entries.forEach(this::insertEntry);
+            database.executeUpdate(
+                    "DELETE FROM entries WHERE number < min(?, (SELECT min(number) FROM entries) + ?)",
+                    getBaseCount(),
+                    DELETE_LIMIT);
+        });
+    }
+
+    @Override
+    public synchronized void replaceEntries(List<JournalEntry> entries) {
+        JournalHead base = entries.getFirst().previousHead();
+        database.runInTransaction(() -> {
+            database.executeUpdate("DELETE FROM entries");
+            database.executeUpdate(
+                    "INSERT INTO entries VALUES (?, ?, x'', x'')",
+                    base.entryCount(),
+                    base.hash().toBytes());
+            setBaseCount(base.entryCount());
+            entries.forEach(this::insertEntry);
+        });
     }
 
     /**
@@ -81,6 +116,10 @@ final class SqliteJournal implements Journal {
             List<JournalEntry> page = readEntries(head.entryCount(), true);
             if (page.isEmpty()) {
                 break;
+            }
+            if (page.getFirst().isBeyond(head)) {
+                // The copy must include the end of the snapshot that this page starts.
+                minCount = getHead().entryCount();
             }
             writer.accept(page);
             head = page.getLast().computeHead();
@@ -97,7 +136,7 @@ final class SqliteJournal implements Journal {
 
     /** Recomputes the hash chain and the attachment's digest, and throws if one differs from the stored value. */
     void verifyEntries() {
-        JournalHead head = JournalHead.createEmpty(exchangeId);
+        JournalHead head = getHeadAt(getBaseCount());
         boolean isAttachmentIntact = true;
         for (List<JournalEntry> page = readEntries(0, true);
                 !page.isEmpty();
@@ -124,6 +163,20 @@ final class SqliteJournal implements Journal {
     @Override
     public void close() {
         database.close();
+    }
+
+    /** Returns the count of obsolete entries. The row of the last one stays for its hash. */
+    private long getBaseCount() {
+        return database.queryLong("SELECT user_version FROM pragma_user_version") == COMPACTED_SCHEMA_VERSION
+                ? database.queryLong("SELECT number FROM base")
+                : 0;
+    }
+
+    private void setBaseCount(long baseCount) {
+        database.executeScript("CREATE TABLE IF NOT EXISTS base (number INTEGER NOT NULL) STRICT; DELETE FROM base;"
+                + "PRAGMA user_version = " + COMPACTED_SCHEMA_VERSION);
+        database.executeUpdate("INSERT INTO base VALUES (?)", baseCount);
+        database.executeUpdate("DELETE FROM attachments WHERE abs(number) <= ?", baseCount);
     }
 
     private JournalHead getHeadAt(long entryCount) {
@@ -169,5 +222,6 @@ final class SqliteJournal implements Journal {
             database.executeUpdate("DELETE FROM attachments");
             database.executeUpdate("INSERT INTO attachments VALUES (?, ?)", number, entry.attachment());
         }
+        SnapshotMarker.findBaseCount(entry).ifPresent(this::setBaseCount);
     }
 }

@@ -2,6 +2,8 @@ package com.lucerna.exchange.registry.journal;
 
 import com.lucerna.exchange.checkpoint.CanonicalReader;
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,15 @@ record TableRow(String tableName, List<@Nullable Object> values) {
                         default ->
                             throw new IllegalArgumentException("a value of table=" + tableName + " has type=" + type);
                     });
+        }
+        return new TableRow(tableName, values);
+    }
+
+    /** Returns the columns of {@code row} from {@code firstColumn} on, where the first is 1. */
+    static TableRow mapRow(String tableName, ResultSet row, int firstColumn) throws SQLException {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (int column = firstColumn; column <= row.getMetaData().getColumnCount(); column++) {
+            values.add(row.getObject(column));
         }
         return new TableRow(tableName, values);
     }

@@ -5,12 +5,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Migrates a database of schema version 1, which holds the tables themselves. The file is first renamed to {@code
@@ -70,7 +67,7 @@ public final class VersionOneDatabase {
                     .orElse(JournalEntry.NO_ATTACHMENT);
             entries.add(JournalEntry.createEntry(JournalHead.createEmpty(exchangeId), List.of(), leaves));
             for (String tableName : TABLE_NAMES) {
-                database.queryRows(row -> mapRow(tableName, row), "SELECT * FROM " + tableName).stream()
+                database.queryRows(row -> TableRow.mapRow(tableName, row, 1), "SELECT * FROM " + tableName).stream()
                         .gather(Gatherers.windowFixed(ROWS_PER_ENTRY))
                         .forEachOrdered(rows -> entries.add(JournalEntry.createEntry(
                                 entries.getLast().computeHead(), rows, JournalEntry.NO_ATTACHMENT)));
@@ -115,13 +112,5 @@ public final class VersionOneDatabase {
         if (consistentRowCount != 1) {
             throw new DamagedJournalException("the wallets and deposits differ from the totals");
         }
-    }
-
-    private static TableRow mapRow(String tableName, ResultSet row) throws SQLException {
-        List<@Nullable Object> values = new ArrayList<>();
-        for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-            values.add(row.getObject(column));
-        }
-        return new TableRow(tableName, values);
     }
 }

@@ -49,13 +49,19 @@ final class JournalStateMachine implements AutoCloseable {
         this.peersById = peersById;
     }
 
-    /** An attachment is an array of its own, so that it is not copied. Only an entry that is appended alone has one. */
-    static List<byte[]> encodeRecord(JournalHead head, List<JournalEntry> entries) {
+    /**
+     * An attachment is an array of its own, so that it is not copied. Only an entry that is appended alone has one. A further int32 marks
+     * a record that replaces the journal.
+     */
+    static List<byte[]> encodeRecord(JournalHead head, List<JournalEntry> entries, boolean isReplacement) {
         var writer = new CanonicalWriter();
         head.writeTo(writer);
+        writer.writeList(entries, JournalEntry::writeTo);
+        if (isReplacement) {
+            writer.writeInt(1);
+        }
         return Stream.concat(
-                        Stream.of(
-                                writer.writeList(entries, JournalEntry::writeTo).toBytes()),
+                        Stream.of(writer.toBytes()),
                         entries.stream().map(JournalEntry::attachment).filter(attachment -> attachment.length > 0))
                 .toList();
     }
@@ -66,7 +72,12 @@ final class JournalStateMachine implements AutoCloseable {
         committedHead = JournalHead.readFrom(reader);
         try {
             JournalHead head = journal.getHead();
-            journal.appendEntries(reader.readList(JournalEntry::readFrom).stream()
+            List<JournalEntry> entries = reader.readList(JournalEntry::readFrom);
+            if (reader.hasRemaining() && entries.getFirst().isBeyond(head)) {
+                journal.replaceEntries(entries);
+                return true;
+            }
+            journal.appendEntries(entries.stream()
                     .dropWhile(entry -> !entry.previousHead().equals(head))
                     .map(entry -> record.size() > 1 ? entry.withAttachment(record.getLast()) : entry)
                     .toList());
@@ -143,6 +154,15 @@ final class JournalStateMachine implements AutoCloseable {
         return !results.contains(CopyResult.UNAVAILABLE);
     }
 
+    /** Returns whether every other replica answers a route that earlier releases, which cannot apply a snapshot, lack. Any thread may call it. */
+    boolean canPeersApplySnapshots() {
+        try {
+            return peersById.values().stream().allMatch(peer -> peer.getResource("snapshotsupport", Boolean.class));
+        } catch (RegistryException _) {
+            return false;
+        }
+    }
+
     private Set<CopyResult> copyFromAll() {
         return peersById.keySet().stream().map(this::copyEntries).collect(Collectors.toSet());
     }
@@ -157,14 +177,16 @@ final class JournalStateMachine implements AutoCloseable {
                     head = journal.getHead()) {
                 List<JournalEntry> page =
                         List.of(peer.getResource("entries/" + head.entryCount(), JournalEntry[].class));
-                if (page.isEmpty() || !page.getFirst().previousHead().equals(head)) {
+                if (page.isEmpty()
+                        || !(page.getFirst().previousHead().equals(head)
+                                || page.getFirst().isBeyond(head))) {
                     return page.isEmpty() ? CopyResult.UNAVAILABLE : CopyResult.DIVERGED;
                 }
-                journal.appendEntries(page);
+                journal.importEntries(page);
                 LOGGER.warn(
                         "copied entries from replicaId={} up to entryCount={}",
                         peerId,
-                        head.entryCount() + page.size());
+                        page.getLast().previousHead().entryCount() + 1);
             }
             return journal.containsHead(target) ? CopyResult.COMPLETE : CopyResult.DIVERGED;
         } catch (RegistryException e) {

@@ -151,9 +151,24 @@ public final class RaftJournal implements Journal, Replication {
     /** Without {@code entries}, it commits the present head, with which every replica then compares its journal. */
     @Override
     public void appendEntries(List<JournalEntry> entries) {
+        commitEntries(entries, /* isReplacement= */ false);
+    }
+
+    @Override
+    public void replaceEntries(List<JournalEntry> entries) {
+        commitEntries(entries, /* isReplacement= */ true);
+    }
+
+    @Override
+    public boolean canPeersApplySnapshots() {
+        return machine.canPeersApplySnapshots();
+    }
+
+    private void commitEntries(List<JournalEntry> entries, boolean isReplacement) {
         synchronized (appendLock) {
             long term = getLeaderTerm();
-            if (term == NO_TERM || !Objects.requireNonNull(agent).commitRecord(term, createRecord(entries))) {
+            if (term == NO_TERM
+                    || !Objects.requireNonNull(agent).commitRecord(term, createRecord(entries, isReplacement))) {
                 throw new RegistryUnavailableException(RegistryUnavailableException.NOT_LEADER);
             }
             if (!entries.isEmpty() && !local.containsHead(entries.getLast().computeHead())) {
@@ -162,13 +177,13 @@ public final class RaftJournal implements Journal, Replication {
         }
     }
 
-    private List<byte[]> createRecord(List<JournalEntry> entries) {
-        JournalHead head = local.getHead();
+    private List<byte[]> createRecord(List<JournalEntry> entries, boolean isReplacement) {
+        JournalHead head = isReplacement ? entries.getFirst().previousHead() : local.getHead();
         for (JournalEntry entry : entries) {
             entry.checkFollows(head);
             head = entry.computeHead();
         }
-        return JournalStateMachine.encodeRecord(head, entries);
+        return JournalStateMachine.encodeRecord(head, entries, isReplacement);
     }
 
     @Override

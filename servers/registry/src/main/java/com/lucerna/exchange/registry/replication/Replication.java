@@ -44,6 +44,11 @@ public interface Replication {
         return handler.get();
     }
 
+    /** Returns false unless every other replica is up, and of a release that compacts the journal. */
+    default boolean canPeersApplySnapshots() {
+        return true;
+    }
+
     /** Returns whether this replica votes, knows a leader and has an intact journal. */
     default boolean isReady() {
         return true;

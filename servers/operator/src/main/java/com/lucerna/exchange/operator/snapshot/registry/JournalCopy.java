@@ -37,6 +37,9 @@ final class JournalCopy {
 
     private static final int UPLOAD_BYTES = 1 << 20;
 
+    /** The growth after which the copy asks the registry for obsolete entries again. */
+    private static final int BASE_POLL_BYTES = 64 << 10;
+
     private final Registry registry;
     private final Path file;
 
@@ -45,6 +48,11 @@ final class JournalCopy {
 
     private long entryCount;
     private long hashPrefix;
+
+    /** The {@link JournalPage#entryCount} of the first page. */
+    private long firstPageEndCount;
+
+    private long bytesAtBasePoll;
 
     JournalCopy(Registry registry, Path file) {
         this.registry = registry;
@@ -72,6 +80,10 @@ final class JournalCopy {
             }
         }
         if (entryCount == receipt.entryCount() && hashPrefix == receipt.hashPrefix()) {
+            if (isNewReceipt && validBytes - bytesAtBasePoll >= BASE_POLL_BYTES) {
+                bytesAtBasePoll = validBytes;
+                dropPages(registry.getJournalBase(entryCount));
+            }
             return true;
         }
         if (isNewReceipt) {
@@ -103,10 +115,39 @@ final class JournalCopy {
         }
     }
 
+    /** Drops the pages that end within the first {@code baseCount} entries. */
+    private void dropPages(long baseCount) throws IOException {
+        if (baseCount < firstPageEndCount) {
+            return;
+        }
+        long offset = 0;
+        try (DataInputStream input = openFile()) {
+            for (byte[] content;
+                    (content = readContent(input)) != null
+                            && JournalPage.readFrom(new CanonicalReader(content))
+                                            .entryCount()
+                                    <= baseCount; ) {
+                offset += HEADER_BYTES + content.length;
+            }
+        }
+        Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
+        try (InputStream input = Files.newInputStream(file)) {
+            input.skipNBytes(offset);
+            Files.copy(input, partialFile, StandardCopyOption.REPLACE_EXISTING);
+            DurableFiles.syncFile(partialFile);
+            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(partialFile);
+        }
+        DurableFiles.syncDirectory(Objects.requireNonNull(file.getParent()));
+        readEnd();
+    }
+
     /** Finds the last valid page, and removes a torn or damaged remainder, which the registry sends again. */
     private void readEnd() throws IOException {
         validBytes = 0;
         entryCount = 0;
+        bytesAtBasePoll = 0;
         try (DataInputStream input = openFile()) {
             for (byte[] content; (content = readContent(input)) != null; ) {
                 advanceEnd(JournalPage.readFrom(new CanonicalReader(content)), content.length);
@@ -144,12 +185,15 @@ final class JournalCopy {
     }
 
     private void advanceEnd(JournalPage page, int contentBytes) {
+        if (validBytes == 0) {
+            firstPageEndCount = page.entryCount();
+        }
         validBytes += HEADER_BYTES + contentBytes;
         entryCount = page.entryCount();
         hashPrefix = page.hashPrefix();
     }
 
-    /** Starts a new file, because the registry has gone on without some entries of this one. */
+    /** Starts a new file, because the registry has gone on without some entries of this one, or has dropped those that follow. */
     private void archiveFile() throws IOException {
         Files.move(file, file.resolveSibling(file.getFileName() + ".diverged"), StandardCopyOption.ATOMIC_MOVE);
         readEnd();

@@ -9,7 +9,6 @@ import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -90,10 +89,7 @@ public final class ReceiptFile {
         try {
             for (String name : List.of(FILE_NAME, JOURNAL_NAME)) {
                 if (Files.exists(dataDirectory.resolve(name))) {
-                    Path copy = Files.copy(dataDirectory.resolve(name), targetDirectory.resolve(name));
-                    try (FileChannel channel = FileChannel.open(copy, StandardOpenOption.WRITE)) {
-                        channel.force(true);
-                    }
+                    DurableFiles.syncFile(Files.copy(dataDirectory.resolve(name), targetDirectory.resolve(name)));
                 }
             }
             DurableFiles.syncDirectory(targetDirectory);
