@@ -1,6 +1,6 @@
 # An owner whose first funding was lost could never deposit again
 
-State: open, for an owner that no log has.
+State: fixed.
 
 **Found by** an earlier model review, and shown on real processes by a model tester.
 
@@ -10,6 +10,9 @@ State: open, for an owner that no log has.
 
 **Fix.** [Deposits from the log](r6-k07-deposit-repeats-after-accept-loss.md) restore their owner keys, so new ids follow the last account that the engine has opened. A diverged receipt no longer counts as exact. The faucet counts owners, not ids.
 
-**Cost.** Owners whose deposits no log has still rely on the estimate.
+To give up deposits, the command now reads every owner from the exchange's state and the entries after it. The registry refuses while the running leader has credited more than those sources show.
+The estimate remains only for owners that never deposited, and so have no account.
 
-**Test.** `OwnerWalletTest.anOwnerThatTheLogRestoresDepositsToItsAccountAgain`, `anAcceptedLossReusesNoAccountId` and `skippedIdsDoNotCloseTheFaucet`. `anOwnerThatNoLogHasKeepsItsAccount` and `aNewOwnerGetsNoAccountOfManyThatNoLogHas` are expected failures for the rest.
+**Cost.** Giving up deposits needs a backup, an archive or an operator's files on the registry's host, and the memory to load that state.
+
+**Test.** `OwnerWalletTest.anOwnerThatTheLogRestoresDepositsToItsAccountAgain`, `anAcceptedLossReusesNoAccountId` and `skippedIdsDoNotCloseTheFaucet`. `anOwnerThatNoLogHasKeepsItsAccount` and `aNewOwnerGetsNoAccountOfManyThatNoLogHas` now pass the owners of a state, which `LostDepositsTest` reads.

@@ -148,6 +148,12 @@ public interface Engine extends AutoCloseable {
     /** Returns the unrevoked keys that key {@code keyId} has created itself, which its revocation would revoke too. */
     int[] listCreatedKeyIds(int keyId);
 
+    /** Returns the public key that opened account {@code accountId}, or no bytes if no owner key did. */
+    byte[] findOwnerKey(int accountId);
+
+    /** Returns whether key {@code keyId} exists and is revoked. */
+    boolean isKeyRevoked(int keyId);
+
     /** Returns the first account from {@code minAccountId} on, or -1. */
     int findAccountId(int minAccountId);
 

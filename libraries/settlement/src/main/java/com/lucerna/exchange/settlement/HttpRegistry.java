@@ -231,6 +231,11 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return client.postResource("loggeddeposits", deposits, DepositLogs.JournalEnd.class);
     }
 
+    /** As {@link #postLoggedDeposits}, for the owners in the exchange's state. */
+    public void postLoggedOwners(DepositLogs.OwnerPage page) {
+        client.postResource("loggedowners", page, Map.class);
+    }
+
     /** Lets the registry go on without its lost entries, and returns the lines of a report. The client needs a replica's certificate. */
     public List<String> acceptLoss(CreditedDeposits credited) {
         return List.of(client.postResource("losses", credited, String[].class));

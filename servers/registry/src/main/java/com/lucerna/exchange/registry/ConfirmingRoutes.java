@@ -4,6 +4,7 @@ import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositLogs;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
@@ -76,7 +77,8 @@ final class ConfirmingRoutes implements Routes {
             }
             case "POST losses" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
-                return registry.acceptLoss(RegistryRoutes.parseJson(body, CreditedDeposits.class));
+                return registry.acceptLoss(
+                        RegistryRoutes.parseJson(body, CreditedDeposits.class), confirmation.getMaxDepositCursor());
             }
             case "GET awaitedoperators" -> {
                 return confirmation.listAwaitedOperators();
@@ -89,6 +91,11 @@ final class ConfirmingRoutes implements Routes {
             case "POST loggeddeposits" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
                 return registry.addLoggedDeposits(List.of(RegistryRoutes.parseJson(body, Deposit[].class)));
+            }
+            case "POST loggedowners" -> {
+                checkRole(source, PeerIdentity.Role.REGISTRY);
+                registry.addLoggedOwners(RegistryRoutes.parseJson(body, DepositLogs.OwnerPage.class));
+                return Map.of();
             }
             case "GET requesteddeposits" -> {
                 checkRole(source, PeerIdentity.Role.OPERATOR);

@@ -140,6 +140,11 @@ final class JournalConfirmation {
         depositCursorsByGeneration.merge(leader.generation(), cursor, Math::max);
     }
 
+    /** Returns the last deposit that a leader is known to have credited, or 0. */
+    synchronized long getMaxDepositCursor() {
+        return depositCursorsByGeneration.values().stream().max(Long::compare).orElse(0L);
+    }
+
     /** Returns whether the receipts have matched at any time since this leader started. */
     boolean hasEverMatched() {
         return stage != Stage.UNCONFIRMED;
@@ -243,8 +248,7 @@ final class JournalConfirmation {
 
     private Optional<String> describeLostDeposits() {
         long lastNumber = registry.readLastDepositNumber();
-        return depositCursorsByGeneration.values().stream()
-                .max(Long::compare)
+        return Optional.of(getMaxDepositCursor())
                 .filter(cursor -> cursor > lastNumber)
                 .map(
                         cursor -> "the journal lacks confirmed entries: the exchange has credited depositCursor="

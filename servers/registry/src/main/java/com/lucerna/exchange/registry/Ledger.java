@@ -125,6 +125,9 @@ final class Ledger {
         Digest requestDigest = Digest.computeSha256(message);
         Optional<FundingTable.Funding> earlier = fundings.findExecution(request.requestId(), requestDigest);
         if (earlier.isEmpty()) {
+            if (request.grants().stream().anyMatch(grant -> grant.depositAmount() > 0)) {
+                walletRequests.checkFollowsLoss(request.requestId());
+            }
             applyFunding(request.grants(), request.signature());
 
             fundings.putFunding(new FundingTable.Funding(request.requestId(), requestDigest, getLastDepositNumber()));

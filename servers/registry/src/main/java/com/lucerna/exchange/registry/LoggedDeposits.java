@@ -1,21 +1,28 @@
 package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositLogs;
 import com.lucerna.exchange.settlement.Registry;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Restores lost deposits, with their requests and owner keys, from what the exchange's logs hold. Thread-safe. */
 final class LoggedDeposits {
     private final JournaledTables tables;
     private final Ledger ledger;
     private final Map<Long, Deposit> depositsByNumber = new ConcurrentHashMap<>();
+    private final Map<Integer, VerifyingKey> ownerKeysByAccountId = new ConcurrentHashMap<>();
+    private final AtomicLong ownerCursor = new AtomicLong();
 
     LoggedDeposits(JournaledTables tables, Ledger ledger) {
         this.tables = tables;
@@ -31,6 +38,32 @@ final class LoggedDeposits {
         }
     }
 
+    void addOwners(DepositLogs.OwnerPage page) {
+        for (DepositLogs.Owner owner : page.owners()) {
+            RequestChecks.checkRange(
+                    "accountId", owner.accountId(), Limits.FIRST_OWNER_KEY_ID, Limits.LAST_OWNER_KEY_ID);
+            ownerKeysByAccountId.putIfAbsent(owner.accountId(), owner.ownerKey());
+        }
+        ownerCursor.accumulateAndGet(page.depositCursor(), Math::max);
+    }
+
+    /** Returns the number up to which {@link #addOwners} has the owner of every deposit. */
+    long getOwnerCursor() {
+        return ownerCursor.get();
+    }
+
+    void restoreOwners() {
+        ownerKeysByAccountId.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .gather(Gatherers.windowFixed(Registry.MAX_PAGE_LENGTH))
+                .forEach(page -> tables.computeInTransaction(() -> {
+                    page.forEach(owner -> new OwnerTable(tables).restoreOwner(owner.getKey(), owner.getValue()));
+                    return true;
+                }));
+        ownerCursor.set(0);
+        ownerKeysByAccountId.clear();
+    }
+
     /** Returns the last number up to which the logs continue the deposits after {@code afterNumber}. */
     long findLastNumber(long afterNumber) {
         long number = afterNumber;
@@ -40,20 +73,26 @@ final class LoggedDeposits {
         return number;
     }
 
-    /** Appends the deposits that continue the ledger, and returns how many of them have no request. */
-    long restoreDeposits() {
-        long afterNumber = tables.computeReadOnly(ledger::getLastDepositNumber);
-        List<Deposit> deposits = LongStream.rangeClosed(afterNumber + 1, findLastNumber(afterNumber))
-                .mapToObj(number -> Objects.requireNonNull(depositsByNumber.get(number)))
-                .toList();
-        deposits.stream()
+    /** Returns how many of the deposits that continue the ledger have no request. */
+    long countUnrequested() {
+        return listNextDeposits().filter(deposit -> deposit.request() == null).count();
+    }
+
+    /** Appends the deposits that continue the ledger. */
+    void restoreDeposits() {
+        listNextDeposits()
                 .gather(Gatherers.windowFixed(Registry.MAX_PAGE_LENGTH))
                 .forEach(page -> tables.computeInTransaction(() -> {
                     page.forEach(this::restoreDeposit);
                     return true;
                 }));
         depositsByNumber.clear();
-        return deposits.stream().filter(deposit -> deposit.request() == null).count();
+    }
+
+    private Stream<Deposit> listNextDeposits() {
+        long afterNumber = tables.computeReadOnly(ledger::getLastDepositNumber);
+        return LongStream.rangeClosed(afterNumber + 1, findLastNumber(afterNumber))
+                .mapToObj(number -> Objects.requireNonNull(depositsByNumber.get(number)));
     }
 
     /** A funding's digest is not in the log, so its repetition is refused. */

@@ -19,7 +19,7 @@ record LossAcceptance(
         LoggedDeposits loggedDeposits) {
     private static final int ESTIMATED_LOST_OWNER_COUNT = 50_000;
 
-    List<String> acceptLoss(CreditedDeposits credited) {
+    List<String> acceptLoss(CreditedDeposits credited, long leaderCursor, long nowMs) {
         if (!tables.computeReadOnly(ledger::hasTotals)) {
             throw createRefusal("the journal lacks its first entries; restore it from a backup");
         }
@@ -28,7 +28,20 @@ record LossAcceptance(
         checkLoss(credited, lost, original);
         depositReceipts.restoreDeposits();
         checkLogsComplete(credited, lost);
-        long unrequestedCount = loggedDeposits.restoreDeposits();
+        checkOwnersComplete(credited, leaderCursor);
+        long loggedNumber = loggedDeposits.findLastNumber(tables.computeReadOnly(ledger::getLastDepositNumber));
+        long unrequestedCount = loggedDeposits.countUnrequested();
+        boolean lacksRequestIds =
+                unrequestedCount > 0 || Math.max(credited.depositCursor(), lost.lastDepositNumber()) > loggedNumber;
+        // These come first, because the registry can serve again as soon as it has the deposits.
+        if (lacksRequestIds) {
+            tables.computeInTransaction(() -> {
+                new WalletRequests(tables).refuseAllButLaterTimes(nowMs);
+                return true;
+            });
+        }
+        loggedDeposits.restoreOwners();
+        loggedDeposits.restoreDeposits();
         JournalReceipt present = tables.computeReadOnly(receipts::createReceipt);
         CreditedDeposits target = credited.depositCursor() > lost.lastDepositNumber()
                 ? credited
@@ -62,9 +75,9 @@ record LossAcceptance(
                     + present.lastDepositNumber() + ": their wallets are debited, and a repetition has no effect.");
         }
         if (unrequestedCount > 0) {
-            report.add("deposit_count=" + unrequestedCount
-                    + " of these were logged without their request, as before rules version 6: no wallet is debited for them,"
-                    + " and a repetition executes again.");
+            report.add(
+                    "deposit_count=" + unrequestedCount
+                            + " of these were logged without their request, as before rules version 6: no wallet is debited for them.");
         }
         if (target.depositCursor() > present.lastDepositNumber()) {
             report.add("NOT restored deposit_numbers=" + (present.lastDepositNumber() + 1) + ".."
@@ -72,14 +85,31 @@ record LossAcceptance(
                     + Decimals.toCashAmount(target.depositedTotal() - present.depositedTotal())
                             .toPlainString()
                     + ": those that the exchange has credited stay credited, and the others go to the insurance fund."
-                    + " No wallet is debited for them, and a repetition executes again.");
+                    + " No wallet is debited for them.");
+        }
+        if (lacksRequestIds) {
+            report.add(
+                    "So that none of those executes again, every new deposit now needs the present Unix time in"
+                            + " milliseconds or microseconds as its request id, which the command line and the trading page use.");
         }
         report.add("Wallets have returned to entry_count=" + original.entryCount()
                 + ": repeat the later fundings of wallets and the later claims.");
         return report;
     }
 
-    /** A deposit that is not restored can execute twice, so only explicit totals give it up. */
+    /** An id whose owner is unknown could go to another key, whose deposits would then reach that account. */
+    private void checkOwnersComplete(CreditedDeposits credited, long leaderCursor) {
+        long knownNumber = Math.max(
+                loggedDeposits.getOwnerCursor(),
+                loggedDeposits.findLastNumber(tables.computeReadOnly(ledger::getLastDepositNumber)));
+        if (!credited.equals(CreditedDeposits.NONE) && knownNumber < leaderCursor) {
+            throw createRefusal("the exchange has credited depositCursor=" + leaderCursor
+                    + ", but no source shows the accounts that deposits after number=" + knownNumber
+                    + " have opened; name a current backup with --log");
+        }
+    }
+
+    /** A deposit that is not restored debits no wallet, so only explicit totals give it up. */
     private void checkLogsComplete(CreditedDeposits credited, JournalReceipt lost) {
         long loggedNumber = loggedDeposits.findLastNumber(tables.computeReadOnly(ledger::getLastDepositNumber));
         if (credited.equals(CreditedDeposits.NONE) && loggedNumber < lost.lastDepositNumber()) {

@@ -50,7 +50,7 @@ import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The registry itself. Each call is one transaction; it starts no thread and reads no clock. */
+/** The registry itself. Each call is one transaction; it starts no thread, and only an accepted loss reads the clock. */
 public final class SqliteRegistry implements Registry, AutoCloseable {
     public static final String DATABASE_FILE_NAME = "registry.db";
 
@@ -181,8 +181,19 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
      * of a report. An interrupted call can be repeated.
      */
     public List<String> acceptLoss(CreditedDeposits credited) {
+        return acceptLoss(credited, 0);
+    }
+
+    /** A running leader has credited the deposits up to {@code leaderCursor}, whose owners must be known. */
+    List<String> acceptLoss(CreditedDeposits credited, long leaderCursor) {
         checkCaughtUp();
-        return new LossAcceptance(tables, ledger, receipts, depositReceipts, loggedDeposits).acceptLoss(credited);
+        return new LossAcceptance(tables, ledger, receipts, depositReceipts, loggedDeposits)
+                .acceptLoss(credited, leaderCursor, System.currentTimeMillis());
+    }
+
+    /** Keeps the owners of {@code page} in memory for the next {@link #acceptLoss}. */
+    void addLoggedOwners(DepositLogs.OwnerPage page) {
+        loggedDeposits.addOwners(page);
     }
 
     /** Voids every receipt for entries that the journal lacks, as {@link #acceptLoss} does. */

@@ -7,6 +7,7 @@ import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The request ids that each wallet has used. Of pruned deposits, and of lost ones whose sum an earlier release restored, it has only
@@ -15,6 +16,12 @@ import java.util.Optional;
 record WalletRequests(JournaledTables tables) {
     /** Ids share a range only if they agree in this many leading bits, so counters, times of any unit and random ids stay apart. */
     private static final int BUCKET_BITS = 7;
+
+    /** The account id of the ranges that hold for every wallet, and for fundings with deposits. */
+    private static final int ALL_ACCOUNTS = -1;
+
+    /** The times that stay valid as request ids after a loss. They include one in 15,000 random positive ids. */
+    private static final long TIME_RANGE_MS = TimeUnit.DAYS.toMillis(20 * 365);
 
     private record Range(long minRequestId, long maxRequestId) {
         static Range mapRange(ResultSet row) throws SQLException {
@@ -40,16 +47,40 @@ record WalletRequests(JournaledTables tables) {
                 Math.max(range.maxRequestId(), requestId));
     }
 
+    /** After the loss of deposits with unknown ids, only a time after {@code nowMs}, in milliseconds or microseconds, is a new id. */
+    void refuseAllButLaterTimes(long nowMs) {
+        long endMs = nowMs + TIME_RANGE_MS;
+        tables.putRow("lost_request_ranges", ALL_ACCOUNTS, Long.MIN_VALUE, nowMs - 1);
+        tables.putRow("lost_request_ranges", ALL_ACCOUNTS, endMs, 1000 * nowMs - 1);
+        tables.putRow("lost_request_ranges", ALL_ACCOUNTS, 1000 * endMs, Long.MAX_VALUE);
+    }
+
+    /** Throws if {@link #refuseAllButLaterTimes} has refused {@code requestId}. */
+    void checkFollowsLoss(long requestId) {
+        if (findLostRange(ALL_ACCOUNTS, requestId).isPresent()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.REQUEST_ID_REUSED,
+                    "requestId=" + requestId
+                            + " may have executed before the registry lost entries, which the account's"
+                            + " statement shows; a new request needs the present Unix time in milliseconds or microseconds as its requestId");
+        }
+    }
+
     /** Throws if a deposit that {@link #findDeposit} does not return may have had {@code requestId}. */
     void checkOutsideRanges(int accountId, long requestId) {
         findPrunedRange(accountId, requestId)
                 .filter(range -> range.minRequestId() <= requestId && requestId <= range.maxRequestId())
                 .ifPresent(range -> refuseRequest(accountId, requestId, range, "pruned old deposits"));
-        tables.findRow(Range::mapRange, """
+        findLostRange(accountId, requestId)
+                .ifPresent(range -> refuseRequest(accountId, requestId, range, "lost entries"));
+        checkFollowsLoss(requestId);
+    }
+
+    private Optional<Range> findLostRange(int accountId, long requestId) {
+        return tables.findRow(Range::mapRange, """
                 SELECT min_request_id, max_request_id FROM lost_request_ranges
                 WHERE account_id = ? AND ? BETWEEN min_request_id AND max_request_id
-                ORDER BY min_request_id, max_request_id DESC""", accountId, requestId)
-                .ifPresent(range -> refuseRequest(accountId, requestId, range, "lost entries"));
+                ORDER BY min_request_id, max_request_id DESC""", accountId, requestId);
     }
 
     private Optional<Range> findPrunedRange(int accountId, long requestId) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.Digest;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -122,7 +121,6 @@ class AcceptedLossTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k07-deposit-repeats-after-accept-loss", message = "the total after the repetition")
     void repeatsNoDepositThatNoLogHas() {
         try (SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS)) {
             registry.fundAccounts(createWalletFunding(1));
@@ -135,6 +133,30 @@ class AcceptedLossTest {
             assertThat(registry.getStatus().depositedTotal())
                     .as("the total after the repetition")
                     .isEqualTo(60);
+        }
+    }
+
+    @Test
+    void acceptsOnlyLaterTimesAsRequestIdsOnceDepositsAreGivenUp() {
+        var walletKey = GENESIS.deriveWalletKey(ACCOUNT_ID);
+        long earlierMs = System.currentTimeMillis() - 1_000;
+        try (SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS)) {
+            registry.acceptLoss(new CreditedDeposits(1, 60));
+            registry.fundAccounts(createWalletFunding(1));
+
+            for (long id : new long[] {Long.MIN_VALUE, 2, earlierMs, 1000 * earlierMs, Long.MAX_VALUE / 3}) {
+                assertRefused(
+                        RefusalCode.REQUEST_ID_REUSED,
+                        () -> registry.depositFunds(walletKey.createDepositRequest(id, 1)));
+                assertRefused(
+                        RefusalCode.REQUEST_ID_REUSED,
+                        () -> registry.fundAccounts(
+                                FundingRequest.createFaucetRequest(id, List.of(new Grant(ACCOUNT_ID, 0, 1)))));
+            }
+            long laterMs = System.currentTimeMillis() + 1_000;
+            registry.depositFunds(walletKey.createDepositRequest(laterMs, 1));
+            registry.depositFunds(walletKey.createDepositRequest(1000 * laterMs, 1));
+            assertThat(registry.getStatus().depositedTotal()).isEqualTo(62);
         }
     }
 

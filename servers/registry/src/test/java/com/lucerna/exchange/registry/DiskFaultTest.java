@@ -275,7 +275,8 @@ class DiskFaultTest {
             assertThatThrownBy(() -> registry.renewReceipt(receipt)).isInstanceOf(RegistryUnavailableException.class);
             registry.acceptLoss(new CreditedDeposits(receipt.lastDepositNumber(), receipt.depositedTotal()));
             assertThat(registry.renewReceipt(receipt).depositedTotal()).isEqualTo(DEPOSITED_TOTAL + 2);
-            assertThat(registry.fundAccounts(createFunding(99)).lastDepositNumber())
+            assertThat(registry.fundAccounts(createFunding(System.currentTimeMillis()))
+                            .lastDepositNumber())
                     .isEqualTo(4);
         }
     }

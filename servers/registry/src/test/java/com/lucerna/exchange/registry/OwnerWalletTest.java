@@ -14,6 +14,7 @@ import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositLogs;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalReceipt;
@@ -22,8 +23,10 @@ import com.lucerna.exchange.settlement.OwnerFundingRequest;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,10 +207,13 @@ class OwnerWalletTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k08-lost-owner-cannot-deposit", message = "the account of the lost owner")
     void anOwnerThatNoLogHasKeepsItsAccount() {
         // The engine has opened ACCOUNT_ID for OWNER.
-        registry.acceptLoss(new CreditedDeposits(1, MIN_AMOUNT));
+        var credited = new CreditedDeposits(1, MIN_AMOUNT);
+        assertRefused(RefusalCode.INVALID_REQUEST, () -> registry.acceptLoss(credited, /* leaderCursor= */ 1));
+        registry.addLoggedOwners(
+                new DepositLogs.OwnerPage(1, List.of(new DepositLogs.Owner(ACCOUNT_ID, OWNER.getVerifyingKey()))));
+        registry.acceptLoss(credited, /* leaderCursor= */ 1);
 
         assertThat(fundOwner(2, OWNER).accountId())
                 .as("the account of the lost owner")
@@ -215,11 +221,18 @@ class OwnerWalletTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k08-lost-owner-cannot-deposit", message = "the account of a new owner")
     void aNewOwnerGetsNoAccountOfManyThatNoLogHas() {
         // Each of these deposits has opened the account of another owner.
         int lostCount = 50_001;
-        registry.acceptLoss(new CreditedDeposits(lostCount, lostCount * MIN_AMOUNT));
+        registry.addLoggedOwners(new DepositLogs.OwnerPage(
+                lostCount,
+                IntStream.range(0, lostCount)
+                        .mapToObj(index -> new DepositLogs.Owner(
+                                ACCOUNT_ID + index,
+                                new VerifyingKey(
+                                        ByteBuffer.allocate(32).putInt(index).array())))
+                        .toList()));
+        registry.acceptLoss(new CreditedDeposits(lostCount, lostCount * MIN_AMOUNT), lostCount);
 
         assertThat(fundOwner(2, STRANGER).accountId())
                 .as("the account of a new owner")

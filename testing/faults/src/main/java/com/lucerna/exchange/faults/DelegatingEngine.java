@@ -125,6 +125,16 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public byte[] findOwnerKey(int accountId) {
+        return delegate.findOwnerKey(accountId);
+    }
+
+    @Override
+    public boolean isKeyRevoked(int keyId) {
+        return delegate.isKeyRevoked(keyId);
+    }
+
+    @Override
     public int findAccountId(int minAccountId) {
         return delegate.findAccountId(minAccountId);
     }

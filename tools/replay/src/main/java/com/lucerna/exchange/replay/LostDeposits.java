@@ -2,6 +2,8 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
@@ -12,14 +14,19 @@ import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositLogs;
+import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableLong;
 
 /** Reads deposits from log entries without executing them. Only a leader logs one, and only as the registry has confirmed it. */
 public final class LostDeposits implements DepositLogs {
@@ -35,10 +42,57 @@ public final class LostDeposits implements DepositLogs {
                 consumer.accept(deposit);
             }
         };
-        sourceNames.forEach(name -> readSource(deployment, name, end.latestEpoch(), lostConsumer));
+        visitSources(
+                deployment, sourceNames, out, name -> readSource(deployment, name, end.latestEpoch(), lostConsumer));
+    }
+
+    @Override
+    public void readOwners(
+            Deployment deployment, List<String> sourceNames, PrintWriter out, Consumer<OwnerPage> consumer) {
+        visitSources(deployment, sourceNames, out, name -> {
+            try (ReplaySource source = ReplaySource.openProvidedSource(
+                                    deployment, name, ReplaySource.Provider.NEWEST_EPOCH)
+                            .orElseGet(() -> openHistory(deployment, name));
+                    Engine engine = source.loadStartState().engine()) {
+                readOwners(engine, source.openEntries(), consumer);
+            }
+        });
+    }
+
+    /** {@code entries} follow the state of {@code engine}. */
+    static void readOwners(Engine engine, ReplaySource.Entries entries, Consumer<OwnerPage> consumer) {
+        Set<Owner> owners = new LinkedHashSet<>();
+        for (int id = engine.findAccountId(Limits.FIRST_OWNER_KEY_ID);
+                Limits.isOwnerKeyId(id);
+                id = engine.findAccountId(id + 1)) {
+            byte[] ownerKey = engine.findOwnerKey(id);
+            if (ownerKey.length > 0) {
+                owners.add(new Owner(id, new VerifyingKey(ownerKey)));
+            }
+        }
+        var cursor = new MutableLong(engine.getDepositCursor());
+        readEntries(entries, deposit -> {
+            cursor.set(Math.max(cursor.get(), deposit.number()));
+            if (deposit.ownerKey() != null) {
+                owners.add(new Owner(deposit.accountId(), deposit.ownerKey()));
+            }
+        });
+        owners.stream()
+                .gather(Gatherers.windowFixed(Registry.MAX_PAGE_LENGTH))
+                .forEach(page -> consumer.accept(new OwnerPage(0, page)));
+        consumer.accept(new OwnerPage(cursor.get(), List.of()));
+    }
+
+    private static ReplaySource openHistory(Deployment deployment, String name) {
+        return new RecordedHistory(deployment, DataLocation.resolveSource(deployment, name), null);
+    }
+
+    private static void visitSources(
+            Deployment deployment, List<String> sourceNames, PrintWriter out, Consumer<String> reader) {
+        sourceNames.forEach(reader);
         for (String name : listLocalSources(deployment)) {
             try {
-                readSource(deployment, name, end.latestEpoch(), lostConsumer);
+                reader.accept(name);
             } catch (RegistryException e) {
                 throw e;
             } catch (RuntimeException e) {
@@ -74,8 +128,7 @@ public final class LostDeposits implements DepositLogs {
                     return ReplaySource.openProvidedSource(deployment, name, startEpoch.get())
                             .orElseThrow();
                 });
-        try (ReplaySource source = archive.orElseGet(
-                () -> new RecordedHistory(deployment, DataLocation.resolveSource(deployment, name), null))) {
+        try (ReplaySource source = archive.orElseGet(() -> openHistory(deployment, name))) {
             readEntries(source.openRetainedEntries(), consumer);
         }
     }

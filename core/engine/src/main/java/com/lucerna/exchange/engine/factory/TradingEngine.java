@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.factory;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EngineTimes;
@@ -16,12 +18,15 @@ import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.MarginSettings;
+import com.lucerna.exchange.engine.state.PublicKeyRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.trading.BatchExecutor;
 import com.lucerna.exchange.engine.trading.query.QueryExecutor;
 import com.lucerna.exchange.engine.trading.window.WindowScheduler;
+import com.lucerna.exchange.protocol.Limits;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -189,6 +194,19 @@ final class TradingEngine implements Engine {
     @Override
     public int[] listCreatedKeyIds(int keyId) {
         return state.owners.listCreatedKeyIds(keyId);
+    }
+
+    @Override
+    public byte[] findOwnerKey(int accountId) {
+        long key = Limits.isOwnerKeyId(accountId) ? state.sessions.findKey(accountId) : NO_RECORD;
+        long publicKey = key == NO_RECORD ? NO_RECORD : state.sessions.findPublicKey(key);
+        return publicKey == NO_RECORD ? new byte[0] : PublicKeyRecord.PUBLIC_KEY.get(publicKey);
+    }
+
+    @Override
+    public boolean isKeyRevoked(int keyId) {
+        long key = state.sessions.findKey(keyId);
+        return key != NO_RECORD && KeyRecord.IS_REVOKED.get(key) != 0;
     }
 
     @Override

@@ -297,7 +297,8 @@ class DepositRecoveryTest {
         rollBackRegistry();
         assertThatThrownBy(() -> registry.renewReceipt(firstLoss)).hasMessageContaining("lacks confirmed entries");
         registry.acceptLoss(new CreditedDeposits(firstLoss.lastDepositNumber(), firstLoss.depositedTotal()));
-        LongStream.rangeClosed(1, laterDepositCount).forEach(index -> depositFunds(10 + index, 1));
+        long nowMs = System.currentTimeMillis();
+        LongStream.rangeClosed(1, laterDepositCount).forEach(index -> depositFunds(nowMs + index, 1));
         var operator = new ReceiptFile(registry, directory);
         operator.renewReceipt();
         operator.renewReceipt();

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -153,12 +154,30 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
             });
         }
         registry.postLoggedDeposits(page);
+        if (creditedDeposits != null) {
+            postOwners(deployment, registry, out);
+        }
         registry.acceptLoss(
                         creditedDeposits == null
                                 ? CreditedDeposits.NONE
                                 : new CreditedDeposits(
                                         creditedDeposits.cursor, Decimals.toCashUnits(creditedDeposits.total)))
                 .forEach(out::println);
+    }
+
+    /** Only the exchange's state tells which accounts the deposits that no log has have opened. */
+    private void postOwners(Deployment deployment, HttpRegistry registry, PrintWriter out) {
+        var hasSource = new AtomicBoolean();
+        for (DepositLogs logs : ServiceLoader.load(DepositLogs.class)) {
+            logs.readOwners(deployment, logSources, out, page -> {
+                registry.postLoggedOwners(page);
+                hasSource.set(true);
+            });
+        }
+        if (!hasSource.get()) {
+            throw new UserInputException(
+                    "giving up deposits needs the exchange's state; name a current backup or archive with --log");
+        }
     }
 
     private int selectReplicaId(Deployment deployment) {
