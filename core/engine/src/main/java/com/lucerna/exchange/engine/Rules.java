@@ -477,4 +477,9 @@ public record Rules(int version) {
     public boolean commitsToEquity() {
         return version >= RulesVersion.V5;
     }
+
+    /** Each revocation of a key sends a {@code KeyRevokedOutput} to all shards. */
+    public boolean reportsRevocations() {
+        return version >= RulesVersion.V6;
+    }
 }
