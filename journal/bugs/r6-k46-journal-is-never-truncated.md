@@ -15,6 +15,10 @@ No hash links such a snapshot to the old journal. So it replaces none that the o
 Before each snapshot, the deposits before the latest million and the latest checkpoint are pruned. Their request ids become ranges, which refuse a repetition.
 One range for each wallet was rejected: after a few random ids it would cover all others. Ids share a range only if their first seven bits agree.
 
+On real processes with three replicas and 3 million deposits, the operators' copies shrank, and returned the compacted journal after all replicas were put back to old disks.
+
+**Failed attempt.** The transfers during a snapshot counted toward its size, so after a burst the next one came late. The end marker now states the size.
+
 **Cost.**
 - A wallet with random request ids can get `REQUEST_ID_REUSED` for a new one. No bounded table can tell all 64-bit ids apart. The command line now uses the time.
 - A snapshot adds 5,000 rows every 250 ms, which each operator syncs on its log's disk, and the operator then rewrites its copy once. The effect on latency was not measured.

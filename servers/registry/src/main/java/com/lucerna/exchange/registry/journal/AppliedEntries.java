@@ -14,9 +14,9 @@ public final class AppliedEntries {
     private long snapshotEndCount;
     private boolean isComplete;
     private long totalBytes;
-    private long bytesAtSnapshotStart;
+    private long bytesAtLastStart;
+    private long bytesAtBase;
     private long snapshotBytes;
-    private long bytesAtSnapshotEnd;
 
     AppliedEntries(JournalHead base) {
         restartAt(base);
@@ -32,9 +32,9 @@ public final class AppliedEntries {
         return isComplete && snapshotEndCount <= entryCount ? baseCount : 0;
     }
 
-    /** Returns whether the entries after the last snapshot exceed both its size and {@code minBytes}. */
+    /** Returns whether the entries beside the last snapshot exceed both its size and {@code minBytes}. */
     public synchronized boolean isSnapshotDue(long minBytes) {
-        return totalBytes - bytesAtSnapshotEnd > Math.max(minBytes, snapshotBytes);
+        return totalBytes - bytesAtBase - snapshotBytes > Math.max(minBytes, snapshotBytes);
     }
 
     /** Returns whether the journal starts with the one that has {@code hashPrefix}. One that ends before the base cannot be compared. */
@@ -57,23 +57,23 @@ public final class AppliedEntries {
         totalBytes += entry.rows().length + ENTRY_OVERHEAD_BYTES;
         SnapshotMarker.findMarker(entry).ifPresent(marker -> {
             if (marker.isEnd()) {
-                endSnapshot(marker.baseCount(), head.entryCount());
+                endSnapshot(marker, head.entryCount());
             } else {
-                bytesAtSnapshotStart = earlierBytes;
+                bytesAtLastStart = earlierBytes;
             }
         });
     }
 
-    private void endSnapshot(long newBaseCount, long endCount) {
+    private void endSnapshot(SnapshotMarker marker, long endCount) {
         long[] prefixes = hashPrefixes.toLongArray();
         hashPrefixes.clear();
-        for (int index = Math.toIntExact(newBaseCount - baseCount); index < prefixes.length; index++) {
+        for (int index = Math.toIntExact(marker.baseCount() - baseCount); index < prefixes.length; index++) {
             hashPrefixes.addLong(prefixes[index]);
         }
-        baseCount = newBaseCount;
+        baseCount = marker.baseCount();
         snapshotEndCount = endCount;
         isComplete = true;
-        snapshotBytes = totalBytes - bytesAtSnapshotStart;
-        bytesAtSnapshotEnd = totalBytes;
+        snapshotBytes = marker.sizeBytes();
+        bytesAtBase = bytesAtLastStart;
     }
 }

@@ -9,11 +9,12 @@ import java.util.Optional;
  * transactions. So a journal that holds the end drops its first {@code baseCount} entries, which precede the start.
  *
  * @param lossCount the accepted losses before the start. A snapshot with fewer than a journal has is of an abandoned branch.
+ * @param sizeBytes the size of the rows that the snapshot has put so far
  */
-record SnapshotMarker(boolean isEnd, long baseCount, long lossCount) {
+record SnapshotMarker(boolean isEnd, long baseCount, long lossCount, long sizeBytes) {
     static final String TABLE_NAME = "snapshot_markers";
     static final String SCHEMA = "CREATE TABLE " + TABLE_NAME
-            + " (is_end INTEGER PRIMARY KEY, base_count INTEGER NOT NULL, loss_count INTEGER NOT NULL) STRICT";
+            + " (is_end INTEGER PRIMARY KEY, base_count INTEGER NOT NULL, loss_count INTEGER NOT NULL, size_bytes INTEGER NOT NULL) STRICT";
 
     static Optional<SnapshotMarker> findMarker(JournalEntry entry) {
         var reader = new CanonicalReader(entry.rows());
@@ -21,7 +22,8 @@ record SnapshotMarker(boolean isEnd, long baseCount, long lossCount) {
                 .filter(_ -> reader.readInt() > 0)
                 .map(TableRow::readFrom)
                 .filter(row -> row.tableName().equals(TABLE_NAME))
-                .map(row -> new SnapshotMarker(getLong(row, 0) == 1, getLong(row, 1), getLong(row, 2)));
+                .map(row ->
+                        new SnapshotMarker(getLong(row, 0) == 1, getLong(row, 1), getLong(row, 2), getLong(row, 3)));
     }
 
     /** Returns the count of entries that {@code entry} makes obsolete, if it ends a snapshot. */
@@ -30,7 +32,7 @@ record SnapshotMarker(boolean isEnd, long baseCount, long lossCount) {
     }
 
     void putInto(JournaledTables tables) {
-        tables.putRow(TABLE_NAME, isEnd ? 1 : 0, baseCount, lossCount);
+        tables.putRow(TABLE_NAME, isEnd ? 1 : 0, baseCount, lossCount, sizeBytes);
     }
 
     private static long getLong(TableRow row, int index) {

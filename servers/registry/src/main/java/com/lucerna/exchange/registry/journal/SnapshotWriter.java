@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry.journal;
 
+import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -13,12 +14,14 @@ public final class SnapshotWriter {
     /** The rows of the first table up to this one remain. It descends, because a row that is put again can get a higher rowid. */
     private long maxRowId = Long.MAX_VALUE;
 
+    private long sizeBytes;
+
     private record NumberedRow(long rowId, TableRow row) {}
 
     /** Starts the snapshot in the caller's transaction, which has no row yet. {@code firstTableName} is copied first. */
     public SnapshotWriter(JournaledTables tables, long lossCount, String firstTableName) {
         this.tables = tables;
-        start = new SnapshotMarker(false, tables.getEntryCount(), lossCount);
+        start = new SnapshotMarker(false, tables.getEntryCount(), lossCount, 0);
         tableNames = new ArrayDeque<>(tables.listTableNames().stream()
                 .filter(name -> !name.equals(SnapshotMarker.TABLE_NAME) && !name.equals(firstTableName))
                 .toList());
@@ -32,7 +35,7 @@ public final class SnapshotWriter {
     /** Puts up to {@code pageLength} rows, or the end of the snapshot, in the caller's transaction. Returns false after the end. */
     public boolean writePage(int pageLength) {
         if (tableNames.isEmpty()) {
-            new SnapshotMarker(true, start.baseCount(), start.lossCount()).putInto(tables);
+            new SnapshotMarker(true, start.baseCount(), start.lossCount(), sizeBytes).putInto(tables);
             return false;
         }
         for (int remainingCount = pageLength; remainingCount > 0 && !tableNames.isEmpty(); ) {
@@ -43,6 +46,10 @@ public final class SnapshotWriter {
                     maxRowId,
                     remainingCount);
             page.reversed().forEach(numbered -> tables.putRow(numbered.row()));
+            sizeBytes += new CanonicalWriter()
+                    .writeList(page, (numbered, writer) -> numbered.row().writeTo(writer))
+                    .toBytes()
+                    .length;
             remainingCount -= page.size();
             if (remainingCount > 0 || page.getLast().rowId() == Long.MIN_VALUE) {
                 tableNames.remove();
