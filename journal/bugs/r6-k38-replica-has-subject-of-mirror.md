@@ -1,13 +1,16 @@
-# An upgrade from b9a7f895 can stop settlement on a shared registry host
+# An upgrade from b9a7f895 could stop settlement on a shared registry host
 
-State: open.
+State: fixed.
 
 **Found by** an earlier model review.
 
-**How it showed.** If the registry's host installs a bundle with the new replicas while b9a7f895 runs there, that registry rejects its mirror. Deposits, claims and the upgrade wait. The changelog's order of steps avoids it.
+**How it showed.** If the registry's host installs a bundle with the new replicas while b9a7f895 runs there, that registry rejects its mirror. Deposits, claims and the upgrade wait. The changelog's order of steps avoided it.
 
-**Cause.** The mirror and `registry-1` both have the subject `registry-0-1`.
+**Cause.** The mirror and `registry-1` both have the subject `registry-0-1`. The bundle replaced the file that pins that subject's key, which the earlier registry reads at each handshake.
 
-**Possible fix.** Give the replicas other subjects. Those of 9953d830 have these, so both would have to be accepted. There was no time to attempt it.
+**Fix.** On a host with `registry-mirror.toml`, the replica's pin goes to `pinned-keys/registry-0-1.replica`, which this release prefers. The mirror's pin stays for the earlier registry.
+Other subjects for the replicas were rejected, because servers of 9953d830 accept only the present ones.
 
-**Test.** `BundleTest.noReplicaHasTheSubjectOfTheEarlierMirror`, an expected failure. It shows the cause, and runs no earlier release.
+**Cost.** One more file on such a host.
+
+**Test.** `BundleTest.bundleWithReplicasKeepsThePinOfTheEarlierMirror`. It replaces the expected failure, which required another subject. It runs no earlier release, so the changelog keeps its order of steps for a shared host.

@@ -12,6 +12,7 @@ import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.MasterSecrets;
+import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.SecretFingerprints;
@@ -23,7 +24,6 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.command.ClusterCommand;
-import com.lucerna.exchange.transport.PemCertificate;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -568,16 +568,21 @@ class BundleTest {
                 .isNull();
     }
 
-    /** A registry of b9a7f895 that trusts such a certificate rejects its mirror. */
+    /** A registry of b9a7f895 on this host reads the file pinned-keys/registry-0-1 at each handshake with its mirror. */
     @Test
-    @ExpectedFailure(bug = "r6-k38-replica-has-subject-of-mirror", message = "the subject of registry-1")
-    void noReplicaHasTheSubjectOfTheEarlierMirror() {
-        var certificate = PemCertificate.parseCertificate(
-                PemCertificate.readText(administrator.getCertificateFile("registry-1")));
+    void bundleWithReplicasKeepsThePinOfTheEarlierMirror() throws IOException {
+        String fingerprint = installBundle("gateway-0");
+        Path host = directory.resolve("gateway-0");
+        Path mirrorPin = Files.writeString(host.resolve("pinned-keys/registry-0-1"), "the mirror's key");
+        Path mirrorConfig = Files.createFile(host.resolve("registry-mirror.toml"));
 
-        assertThat(certificate.getSubjectX500Principal().getName())
-                .as("the subject of registry-1")
-                .isNotEqualTo("CN=registry-0-1");
+        new BundleInstaller(host, readBundle("gateway-0")).installServer(fingerprint);
+
+        assertThat(mirrorPin).hasContent("the mirror's key");
+        Files.delete(mirrorConfig);
+        assertThat(PinnedKeys.fromDeployment(loadHost("gateway-0")).findKey("registry-0-1"))
+                .isEqualTo(PinnedKeys.fromDeployment(administrator).findKey("registry-0-1"));
+        assertThat(installBundle("gateway-0")).isEqualTo(fingerprint);
     }
 
     private void generateKeys(String hostName, String nodeName) {
