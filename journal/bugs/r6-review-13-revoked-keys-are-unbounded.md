@@ -1,6 +1,6 @@
-# The lists of revoked keys have no practical bound
+# The lists of revoked keys had no practical bound
 
-State: open.
+State: fixed.
 
 **Found by** a model reviewer, by reading.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** All three keep or return the whole list.
 
-**Possible fix.** Page the response, and store ranges of ids. There was no time to attempt it.
+**Fix.** The registry returns and takes pages of 10,000 ids, and refuses an unpaged read that would be incomplete. An operator keeps two bit sets, which the range of key ids bounds.
+`restore` leaves out of `history.toml` the registered keys that the restored state has revoked itself, so the file lists only what the restore would undo.
 
-**Test.** `RevokedKeyGrowthTest.oneResponseHasAtMostOnePageOfRevokedKeys`, an expected failure. It covers only the response.
+**Cost.** The registry still keeps 35 bytes for each revoked key, as the exchange's state keeps a record.
+
+**Tests.** `RevokedKeyGrowthTest` and `LostKeyChangesTest.listsOnlyTheRevokedKeysThatTheRestoredStateAccepts`.

@@ -211,9 +211,16 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         client.postResource("keychanges", changes, Map.class);
     }
 
+    /** A registry of an earlier release returns all keys at once, or has no such route. */
     @Override
-    public KeyChanges getKeyChanges() {
-        return findResource("keychanges" + readSuffix, KeyChanges.class).orElse(KeyChanges.NONE);
+    public KeyChanges getKeyChanges(int afterKeyId) {
+        KeyChanges changes = findResource("keychanges/" + afterKeyId + readSuffix, KeyChanges.class)
+                .or(() -> findResource("keychanges" + readSuffix, KeyChanges.class))
+                .orElse(KeyChanges.NONE);
+        return new KeyChanges(
+                changes.maxIssuedKeyId(),
+                changes.revokedKeyIds().stream().filter(id -> id > afterKeyId).toList(),
+                changes.maxEngineKeyId());
     }
 
     /** Returns the operators without whose receipts the running majority cannot confirm the journal. An earlier release names none. */

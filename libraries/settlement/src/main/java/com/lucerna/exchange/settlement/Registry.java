@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -101,6 +102,17 @@ public interface Registry {
     /** Adds to the record of API keys. Over HTTP it needs an operator's certificate. */
     void postKeyChanges(KeyChanges changes);
 
+    /** Returns what {@link #postKeyChanges} has recorded, with one page of the revoked keys after {@code afterKeyId}. */
+    KeyChanges getKeyChanges(int afterKeyId);
+
     /** Returns all that {@link #postKeyChanges} has recorded. */
-    KeyChanges getKeyChanges();
+    default KeyChanges readAllKeyChanges() {
+        List<Integer> keyIds = new ArrayList<>();
+        while (true) {
+            KeyChanges page = getKeyChanges(keyIds.isEmpty() ? 0 : keyIds.getLast());
+            if (!keyIds.addAll(page.revokedKeyIds())) {
+                return new KeyChanges(page.maxIssuedKeyId(), keyIds, page.maxEngineKeyId());
+            }
+        }
+    }
 }

@@ -5,6 +5,7 @@ import static com.lucerna.exchange.registry.RequestChecks.checkRange;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.KeyChanges;
+import com.lucerna.exchange.settlement.Registry;
 
 /** The revoked API keys and the highest issued one, as operators have reported them. The caller holds a transaction. */
 final class KeyTable {
@@ -33,10 +34,15 @@ final class KeyTable {
         }
     }
 
-    KeyChanges getChanges() {
+    /** Returns the first page of the revoked keys after {@code afterKeyId}. */
+    KeyChanges getChanges(int afterKeyId) {
         return new KeyChanges(
                 getMaxKeyId(ADMINISTRATOR_ROW_ID),
-                tables.queryRows(row -> row.getInt(1), "SELECT key_id FROM revoked_keys ORDER BY key_id"),
+                tables.queryRows(
+                        row -> row.getInt(1),
+                        "SELECT key_id FROM revoked_keys WHERE key_id > ? ORDER BY key_id LIMIT ?",
+                        afterKeyId,
+                        Registry.MAX_PAGE_LENGTH),
                 getMaxKeyId(ENGINE_ROW_ID));
     }
 

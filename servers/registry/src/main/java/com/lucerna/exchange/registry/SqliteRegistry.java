@@ -282,8 +282,8 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public KeyChanges getKeyChanges() {
-        return computeReadOnly(keys::getChanges);
+    public KeyChanges getKeyChanges(int afterKeyId) {
+        return computeReadOnly(() -> keys.getChanges(afterKeyId));
     }
 
     @Override

@@ -58,6 +58,16 @@ final class LostKeyChanges {
         return keyIds;
     }
 
+    /** The gateways need no list of the keys that {@code restored} refuses itself, which grows with the exchange's age. */
+    static KeyChanges omitRevokedKeys(KeyChanges registered, Engine restored) {
+        return new KeyChanges(
+                registered.maxIssuedKeyId(),
+                registered.revokedKeyIds().stream()
+                        .filter(keyId -> !restored.isKeyRevoked(keyId))
+                        .toList(),
+                registered.maxEngineKeyId());
+    }
+
     /** Adds the result of {@link #listRecordedKeyIds}, and reads the archives and the operators from {@code firstGeneration} on. */
     KeyChanges collectChanges(Deployment deployment, int firstGeneration, Set<Integer> recordedKeyIds) {
         recordedKeyIds.forEach(keyId -> addChange(keyId, /* isRevoked= */ true));

@@ -74,6 +74,9 @@ public final class RestoreCommand extends OfflineCommand {
     /** For the state at the end of the last verified history. */
     private Set<Integer> recordedKeyIds = Set.of();
 
+    /** The registry's record, without the keys that the same state has revoked. */
+    private KeyChanges registeredKeys = KeyChanges.NONE;
+
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
         Optional<PendingRestore> pending = PendingRestore.findRestore(deployment);
@@ -166,10 +169,8 @@ public final class RestoreCommand extends OfflineCommand {
         // Hosts that restore the same source derive the same id.
         ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
         long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
-        KeyChanges registeredKeys;
         LogEntry lostAbort;
         try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
-            registeredKeys = registry.getKeyChanges();
             lostAbort = LostAbort.findEntry(state, registry.getClusters()).orElse(null);
         }
         KeyChanges keys = new LostKeyChanges(registeredKeys, state.getPosition(), out)
@@ -264,8 +265,10 @@ public final class RestoreCommand extends OfflineCommand {
                 HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
             reportDamage(history, out);
             Replayer.Report report = new Replayer(history, epoch -> findRegistered(registry, epoch), out)
-                    .setFinalStateReader(
-                            engine -> recordedKeyIds = LostKeyChanges.listRecordedKeyIds(deployment, engine))
+                    .setFinalStateReader(engine -> {
+                        recordedKeyIds = LostKeyChanges.listRecordedKeyIds(deployment, engine);
+                        registeredKeys = LostKeyChanges.omitRevokedKeys(registry.readAllKeyChanges(), engine);
+                    })
                     .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});
             if (report.mismatch() != null) {
                 throw new UserInputException(report.mismatch());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.ClusterChunk;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +63,19 @@ class LostKeyChangesTest {
 
         assertThat(replayedPositions).containsExactly(4L, 5L, 7L, 8L);
         assertThat(output.toString()).contains("from position=6 to position=6");
+    }
+
+    @Test
+    void listsOnlyTheRevokedKeysThatTheRestoredStateAccepts() {
+        var restored = (Engine) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Engine.class},
+                (_, _, arguments) -> (int) arguments[0] < 999);
+        var registered =
+                new KeyChanges(1_000, IntStream.rangeClosed(2, 1_000).boxed().toList(), 7);
+
+        assertThat(LostKeyChanges.omitRevokedKeys(registered, restored))
+                .isEqualTo(new KeyChanges(1_000, List.of(999, 1_000), 7));
     }
 
     private void searchArchive() throws IOException {

@@ -139,7 +139,7 @@ class DepositRecoveryTest {
 
         assertThat(depositFunds(1, 60)).isEqualTo(deposit);
         assertThat(registry.renewReceipt(receipt)).isEqualTo(receipt);
-        assertThat(registry.getKeyChanges().maxIssuedKeyId()).isEqualTo(10_000);
+        assertThat(registry.readAllKeyChanges().maxIssuedKeyId()).isEqualTo(10_000);
     }
 
     @Test
@@ -354,7 +354,7 @@ class DepositRecoveryTest {
         assertThatThrownBy(operator::renewReceipt).hasMessageContaining("lacks confirmed entries");
         publisher.publishChanges();
 
-        assertThat(registry.getKeyChanges()).isEqualTo(new KeyChanges(9, List.of(9)));
+        assertThat(registry.readAllKeyChanges()).isEqualTo(new KeyChanges(9, List.of(9)));
     }
 
     @Test

@@ -28,13 +28,13 @@ class KeyChangePublisherTest {
             publisher.onKeyChanged(9, true);
             assertThat(publisher.publishChanges()).isTrue();
 
-            assertThat(registry.getKeyChanges()).isEqualTo(new KeyChanges(50_000, List.of(4, 9)));
+            assertThat(registry.readAllKeyChanges()).isEqualTo(new KeyChanges(50_000, List.of(4, 9)));
             assertThat(journal.getHead().entryCount()).isEqualTo(entryCount);
 
             publisher.onKeyChanged(Limits.FIRST_ENGINE_ID, false);
             publisher.onKeyChanged(50_001, false);
             assertThat(publisher.publishChanges()).isTrue();
-            assertThat(registry.getKeyChanges())
+            assertThat(registry.readAllKeyChanges())
                     .isEqualTo(new KeyChanges(50_001, List.of(4, 9), Limits.FIRST_ENGINE_ID));
         }
     }

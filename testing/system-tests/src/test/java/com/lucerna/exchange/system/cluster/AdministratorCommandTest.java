@@ -168,7 +168,7 @@ final class AdministratorCommandTest {
             Waits.waitUntil(
                     "the registry has the revocation",
                     TestExchange.TIMEOUT,
-                    () -> registry.getKeyChanges().revokedKeyIds().contains(keyId));
+                    () -> registry.readAllKeyChanges().revokedKeyIds().contains(keyId));
         }
         cluster.listOperators().forEach(cluster::killNode);
         Node.listGateways(deployment).forEach(cluster::killNode);

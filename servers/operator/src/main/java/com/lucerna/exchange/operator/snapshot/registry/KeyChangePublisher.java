@@ -4,11 +4,13 @@ import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.Registry;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
@@ -18,8 +20,13 @@ public final class KeyChangePublisher implements KeyListener {
     private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Registry registry;
-    private final Set<Integer> revokedKeyIds = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> allRevokedKeyIds = ConcurrentHashMap.newKeySet();
+
+    /** Passes ids from the engine's thread, which must not wait for the bit sets, to the publishing one. */
+    private final Queue<Integer> newKeyIds = new ConcurrentLinkedQueue<>();
+
+    private final BitSet unpublishedKeyIds = new BitSet();
+    private final BitSet allRevokedKeyIds = new BitSet();
+    private final AtomicBoolean isRepetitionDue = new AtomicBoolean();
     private final AtomicInteger maxIssuedKeyId = new AtomicInteger();
     private final AtomicInteger maxEngineKeyId = new AtomicInteger();
     private final Semaphore changeSignal = new Semaphore(0);
@@ -32,8 +39,7 @@ public final class KeyChangePublisher implements KeyListener {
     @Override
     public void onKeyChanged(int keyId, boolean isRevoked) {
         if (isRevoked) {
-            allRevokedKeyIds.add(keyId);
-            revokedKeyIds.add(keyId);
+            newKeyIds.add(keyId);
         } else {
             (Limits.isEngineId(keyId) ? maxEngineKeyId : maxIssuedKeyId).accumulateAndGet(keyId, Math::max);
         }
@@ -42,7 +48,7 @@ public final class KeyChangePublisher implements KeyListener {
 
     /** Queues every change since the start again, for a registry that has lost entries. */
     public void repeatChanges() {
-        revokedKeyIds.addAll(allRevokedKeyIds);
+        isRepetitionDue.set(true);
         changeSignal.release();
     }
 
@@ -59,10 +65,22 @@ public final class KeyChangePublisher implements KeyListener {
 
     /** Returns whether the registry has taken the changes so far. One of an earlier release refuses them until its upgrade. */
     public boolean publishChanges() {
-        var changes = new KeyChanges(maxIssuedKeyId.get(), List.copyOf(revokedKeyIds));
+        for (Integer keyId; (keyId = newKeyIds.poll()) != null; ) {
+            allRevokedKeyIds.set(keyId);
+            unpublishedKeyIds.set(keyId);
+        }
+        if (isRepetitionDue.getAndSet(false)) {
+            unpublishedKeyIds.or(allRevokedKeyIds);
+        }
         try {
-            registry.postKeyChanges(changes);
-            changes.revokedKeyIds().forEach(revokedKeyIds::remove);
+            do {
+                List<Integer> page = unpublishedKeyIds.stream()
+                        .limit(Registry.MAX_PAGE_LENGTH)
+                        .boxed()
+                        .toList();
+                registry.postKeyChanges(new KeyChanges(maxIssuedKeyId.get(), page));
+                page.forEach(unpublishedKeyIds::clear);
+            } while (!unpublishedKeyIds.isEmpty());
             // A request of its own has the form that a registry of an earlier release accepts.
             if (maxEngineKeyId.get() > 0) {
                 registry.postKeyChanges(new KeyChanges(maxEngineKeyId.get(), List.of()));
