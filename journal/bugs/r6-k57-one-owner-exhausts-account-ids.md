@@ -1,14 +1,14 @@
 # One funded owner can use up the account ids
 
-State: open.
+State: refuted.
 
-**Found by** a model's review. It has not been run.
+**Found by** a model's review, and never run.
 
-**How it shows.** An owner opens an account, withdraws and claims its money, and opens the next with it. After 20 million rounds no new owner key gets an account.
-With 16 sub-accounts each, 250,000 rounds take all sub-account ids of such owners.
+**The claim.** An owner opens an account, withdraws and claims its money, and opens the next with it. After 20 million rounds no new owner key gets an account.
 
-**Cause.** An account costs nothing, and no id is ever freed.
+**Why it is wrong.** Money cannot reach a second owner key. A claim pays only the account's own wallet, a deposit credits only that account, and no request moves money between wallets.
+The registry assigns an id only in a funding, which needs the administrator's signature or the faucet. The faucet admits 100,000 owners, and their 16 sub-accounts each are 1.6 million of 4 million ids.
 
-**Design considered, and not built.** An opening fee, or a balance that must stay. Both change the settlement rules.
+A settlement layer with transfers between wallets would need an opening fee. The ids of created keys are [another matter](r6-sessions-revoked-keys-use-up-the-quota.md).
 
-**Test.** None. The exhaustion takes too many rounds, and a test of a fee would assert a design that is not chosen.
+**Test.** `OwnerWalletTest.aFundedOwnerGetsNoSecondAccountIdWithItsMoney`, which passes without a change of the product.

@@ -1,14 +1,20 @@
 # An owner key can create only 256 keys in its lifetime
 
-State: open.
+State: fixed.
 
 **Found by** a model, by reading.
 
-**How it shows.** After 256 created keys, each further creation gets `LIMIT_EXCEEDED`, although all are revoked. The owner key itself still trades and withdraws.
-An owner with an administrator-issued key meets the same at 4,096.
+**How it showed.** After 256 created keys, each further creation got `LIMIT_EXCEEDED`, although all were revoked. An owner with an administrator-issued key met the same at 4,096.
 
-**Cause.** The quota counts creations. A key's secret derives from its id, so an id is never reused and its record is never freed.
+**Cause.** The quota counted creations. A key's secret derives from its id, so an id is never reused and its record is never freed.
 
-**Design considered, and not built.** Counting only unrevoked keys lets one owner use up the 4 million key ids that all such owners share. A fix needs a quota that refills with time, or reusable ids.
+**Fix.** Under rules version 6 the quota is a token bucket: 1,024 for an owner key, 4,096 for another owner, and one more each hour. Every owner starts that version with a full one.
+The second half of the 4 million ids that owner keys share costs 64 tokens an id. So the faucet's 100,000 owners cannot take all at once; 16,000 owners could before.
 
-**Test.** `OwnerKeyScenarioTest.anOwnerCanKeepReplacingItsOnlyKey`, an expected failure.
+**Rejected.** Counting only unrevoked keys lets one owner use up all shared ids. Reusable ids need another derivation of secrets in every server, and other lists of revoked keys.
+
+**Cost.** One field for each owner. A revoked key stays in the state, with its sessions until the session table is full.
+
+**What is left.** The ids are finite. By calculation, 100,000 owners that all create keys at the limit use up the shared ones in 11 days, and 10,000 in 16 months.
+
+**Tests.** `OwnerKeyScenarioTest.anOwnerCanKeepReplacingItsOnlyKey` failed before the fix. `KeyRotationTest` has the rates, the upgrade, and a year of logins, deposits and rotations.

@@ -609,7 +609,7 @@
   </sbe:message>
 
   <!-- ===== Account stream (60-64), on the ACCOUNT route. sequence starts at 1 and has no gaps ===== -->
-  <!-- Only an order with stopFlags or a callbackPpm gets the event with those two fields. -->
+  <!-- Only an order with stopFlags or a callbackPpm gets the event with those two fields and extremePriceTicks, which is as in OrdersReply. -->
   <sbe:message name="OrderEvent" id="60">
     <field name="sequence" id="1" type="int64"/>
     <field name="marketId" id="2" type="uint16"/>
@@ -630,6 +630,7 @@
     <field name="expireTimeMs" id="18" type="OptionalInt64" sinceVersion="2"/>
     <field name="stopFlags" id="19" type="StopFlags" sinceVersion="4"/>
     <field name="callbackPpm" id="20" type="OptionalInt32" sinceVersion="4"/>
+    <field name="extremePriceTicks" id="21" type="OptionalInt32" sinceVersion="5"/>
     <data name="clientOrderId" id="12" type="ShortText"/>
   </sbe:message>
   <!-- positionLots, positionCost and cash are the values after the fill. The fee of a LIQUIDATION fill is the penalty, which goes to the insurance fund.

@@ -22,7 +22,7 @@ import org.agrona.DirectBuffer;
  * @param updateTimeMs the log time of the order's last event
  * @param reason why the order closed or had this event; {@code PLACED} in a query if it is open or that is unknown
  * @param requestedLots the quantity that a reduce-only order with a client order id was placed with, and otherwise 0
- * @param extremePriceTicks in a query, the best price that an active trailing stop has followed, and otherwise 0
+ * @param extremePriceTicks the best price that an active trailing stop has followed, and otherwise 0
  */
 public record OrderState(
         long orderId,
@@ -159,7 +159,7 @@ public record OrderState(
                 event.triggerKind(),
                 event.hasTriggered() == Flag.YES,
                 StopOptions.decodeOptions(event.stopFlags(), event.callbackPpm()),
-                0);
+                event.extremePriceTicks());
     }
 
     /** Adds the orders of an {@code OrdersReply} to {@code orders}, and returns the next cursor, empty at the end. */

@@ -60,6 +60,23 @@ class OwnerWalletTest {
     }
 
     @Test
+    void aFundedOwnerGetsNoSecondAccountIdWithItsMoney() {
+        RegistryFixture.registerRulesVersion(registry, 1, 6);
+        fundOwner(1, OWNER);
+
+        var funding = new OwnerFundingRequest(2, STRANGER.getVerifyingKey(), MIN_AMOUNT, null);
+        assertRefused(RefusalCode.UNAUTHORIZED, () -> registry.fundOwner(funding.withSignature(EXCHANGE_ID, OWNER)));
+        for (SigningKey key : List.of(OWNER, STRANGER)) {
+            assertRefused(
+                    RefusalCode.NOT_FOUND,
+                    () -> registry.depositOwnerFunds(
+                            OwnerDepositRequest.signRequest(EXCHANGE_ID, ACCOUNT_ID + 1, 1, MIN_AMOUNT, key)));
+        }
+
+        assertThat(fundOwner(3, STRANGER).accountId()).isEqualTo(ACCOUNT_ID + 1);
+    }
+
+    @Test
     void noWalletIsFundedInTheRangeOfSubAccounts() {
         RegistryFixture.registerRulesVersion(registry, 1, 6);
 

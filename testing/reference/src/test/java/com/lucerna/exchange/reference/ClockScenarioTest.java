@@ -16,6 +16,7 @@ import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.QuoteMessages;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,12 +38,52 @@ final class ClockScenarioTest extends ScenarioSupport {
                         .code())
                 .isEqualTo(ResultCode.INVALID_EXPIRY);
         assertThat(placeExpiringBid(driver.getTimeMs() + 30_000).code()).isEqualTo(ResultCode.INVALID_EXPIRY);
-        assertThat(placeOrder(B, Side.SELL, 1, 100).filledLots()).isZero();
-        assertThat(takeCancelReasons()).containsExactly(OrderReason.MATCH_LIMIT);
+        assertThat(placeOrder(B, Side.SELL, 1, 100, order -> order.timeInForce = TimeInForce.IOC)
+                        .filledLots())
+                .isZero();
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.UNFILLED_REMAINDER);
 
         driver.setClockOffsets(0, 0);
         driver.advanceTime(54_000);
         assertThat(takeCancelReasons()).containsExactly(OrderReason.EXPIRED);
+    }
+
+    @ParameterizedTest(name = "isPostOnly={0}")
+    @ValueSource(booleans = {false, true})
+    void orderTradesOrRestsDuringAnUnconfirmedClockStep(boolean isPostOnly) {
+        createAmpleTraders(A, B);
+        placeExpiringBid(driver.getTimeMs() + 30_000);
+        driver.setClockOffsets(0, 60_000);
+
+        placeOrder(B, Side.SELL, 1, 100, order -> order.isPostOnly = isPostOnly);
+
+        assertThat(describeBook()).isEqualTo("| 1@100");
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    @Test
+    void quoteRestsDuringAnUnconfirmedClockStep() {
+        createAmpleTraders(A, B);
+        placeExpiringBid(driver.getTimeMs() + 30_000);
+        driver.setClockOffsets(0, 60_000);
+
+        driver.sendCommand(B, QuoteMessages.encodeMassQuote(1, 0, new int[0], new int[] {10_000, 1}));
+
+        assertThat(describeBook()).isEqualTo("| 1@100");
+    }
+
+    @Test
+    void wrongClocksCancelNoOrderThatIsNotInTheWayOfARestingOne() {
+        createAmpleTraders(A, B, C);
+        placeExpiringBid(driver.getTimeMs() + 30_000);
+        placeOrder(C, Side.BUY, 1, 99);
+        driver.setClockOffsets(0, 60_000);
+
+        assertThat(placeOrder(B, Side.SELL, 1, 99).filledLots()).isOne();
+        placeOrder(B, Side.SELL, 1, 101);
+        driver.setClockOffsets(0, 0);
+
+        assertThat(placeOrder(B, Side.SELL, 1, 100).filledLots()).isOne();
     }
 
     @ParameterizedTest

@@ -3,7 +3,6 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -258,9 +257,6 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-clients-lead-14-cancelled-order-lacks-update-time",
-            message = "update time before the removal")
     void queryReportsTheTimeOfAMassCancel() {
         createAmpleTraders(A);
         sendCommands(A, 5_000, _ -> createOrder(Side.BUY, 1, 99).encodeCommand());

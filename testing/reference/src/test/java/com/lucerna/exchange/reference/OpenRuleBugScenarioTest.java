@@ -6,14 +6,9 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.Side;
-import com.lucerna.exchange.protocol.sbe.TimeInForce;
-import com.lucerna.exchange.protocol.sbe.TradingState;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
-import com.lucerna.exchange.reference.driver.OwnerCommands;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,8 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** Expected failures of the trading rules. A has 2,000, and B, C and D have ample cash. */
 final class OpenRuleBugScenarioTest extends ScenarioSupport {
-    private static final int MANAGER_KEY = 10;
-
     @BeforeEach
     void createTradersAndSecondMarket() {
         driver.administerExchange(new MarketParameters(2).encodeCommand());
@@ -93,50 +86,11 @@ final class OpenRuleBugScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k25-clock-step-blocks-the-book", message = "lots that traded or rest")
-    void orderTradesOrRestsDuringAnUnconfirmedClockStep() {
-        placeOrder(B, Side.BUY, 1, 100, order -> {
-            order.timeInForce = TimeInForce.GTD;
-            order.expireTimeMs = driver.getTimeMs() + 30_000;
-        });
-        driver.setClockOffsets(0, 60_000);
-        long filledLots = placeOrder(A, Side.SELL, 1, 100).filledLots();
-
-        assertThat(filledLots + driver.queryAccount(A).openOrderCount())
-                .as("lots that traded or rest")
-                .isOne();
-    }
-
-    @Test
     @ExpectedFailure(bug = "r6-k45-trader-blocks-return-to-rules-4", message = "earliest rules version")
     void leverageSettingOfATraderAllowsAReturnToRulesVersion4() {
         assertThat(driver.sendCommand(A, Commands.encodeLeverage(1, 5)).code()).isEqualTo(ResultCode.OK);
 
         assertThat(executor.getMinRulesVersion()).as("earliest rules version").isLessThanOrEqualTo(RulesVersion.V4);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-clients-lead-01-untradable-stop-steers-mark", message = "result of the post-only order")
-    void firedStopThatMayNotTradeRejectsNoPostOnlyOrder() {
-        driver.administerExchange(Commands.encodeIssueKey(MANAGER_KEY, A, OwnerCommands.OWNER_SCOPES));
-        driver.logInKey(MANAGER_KEY, false);
-        placeOrder(A, Side.BUY, 1, 102, order -> {
-            order.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
-            order.triggerPriceTicks = convertToTicks(101);
-        });
-        reportPrice(1, 101);
-        assertThat(describeBook()).isEqualTo("1@102 |");
-        assertThat(driver.sendCommand(
-                                MANAGER_KEY,
-                                OwnerCommands.encodeTradingState(RiskLevel.OWNER, A, TradingState.REDUCE_ONLY))
-                        .code())
-                .isEqualTo(ResultCode.OK);
-        driver.drainPendingWork();
-
-        assertThat(placeOrder(B, Side.SELL, 1, 101, order -> order.isPostOnly = true)
-                        .code())
-                .as("result of the post-only order")
-                .isEqualTo(ResultCode.OK);
     }
 
     @Test

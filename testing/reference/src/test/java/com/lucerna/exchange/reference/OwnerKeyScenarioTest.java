@@ -3,7 +3,6 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
@@ -220,7 +219,7 @@ class OwnerKeyScenarioTest {
         sendAsOwner(signRequest(OwnerAction.REVOKE_KEY, request -> request.targetId(keyId)));
         assertThat(IntStream.range(0, 260)
                         .filter(_ -> sendAsOwner(signKeyCreation(OWNER_ID, 0)).code() == ResultCode.OK))
-                .hasSize(255);
+                .hasSize(256);
         assertThat(IntStream.range(0, 20)
                         .filter(index -> sendAsOwner(OwnerCommands.encodeCreateSubAccount("a" + index, 0))
                                         .code()
@@ -229,7 +228,6 @@ class OwnerKeyScenarioTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-sessions-revoked-keys-use-up-the-quota", message = "the creation of a key")
     void anOwnerCanKeepReplacingItsOnlyKey() {
         for (int count = 0; count < 300; count++) {
             ResultDecoder creation = sendAsOwner(signKeyCreation(OWNER_ID, 0));

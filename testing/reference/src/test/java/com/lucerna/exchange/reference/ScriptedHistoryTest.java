@@ -170,7 +170,6 @@ final class ScriptedHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-clients-lead-11-trailing-stop-has-two-trigger-prices", message = "archived firing price")
     void reportsThePriceAtWhichATrailingStopFired() throws IOException {
         try (var history = new ArchivedHistory(directory, RulesVersion.CURRENT, driver -> {
             executeTakerFill(driver);

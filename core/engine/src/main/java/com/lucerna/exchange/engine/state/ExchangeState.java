@@ -162,6 +162,7 @@ public final class ExchangeState implements Cloneable {
             if (rulesVersion < RulesVersion.V5) {
                 idempotency.moveRejections(knownOrders);
                 knownOrders.clearKeyIds();
+                stopSides.restingStops.reindexOrders();
                 sessions.clearInvalidations();
             }
             if (rulesVersion < RulesVersion.V4) {
@@ -182,6 +183,7 @@ public final class ExchangeState implements Cloneable {
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
             marginSettings.clearLaterFields(rulesVersion);
+            owners.clearLaterFields(rulesVersion);
             sessions.results.clearLaterFields(new Rules(rulesVersion));
             if (rulesVersion < RulesVersion.V5) {
                 accounts.clearLaterFields();

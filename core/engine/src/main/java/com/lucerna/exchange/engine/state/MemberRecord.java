@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -28,12 +29,23 @@ public final class MemberRecord {
 
     public static final Field.Int64 TRANSFER_COUNT = LAYOUT.addInt64("transferCount");
 
+    /** The steady time from which the quota of created keys is full again. */
+    public static final Field.Int64 KEY_QUOTA_TIME_MS = LAYOUT.addInt64("keyQuotaTimeMs");
+
     // Only a sub-account has these.
     public static final Field.Int64 CREATE_TIME_MS = LAYOUT.addInt64("createTimeMs");
     public static final Field.Bytes NAME = LAYOUT.addBytes("name", CreateSubAccountDecoder.nameLength());
 
-    public static final RecordCodec CODEC = new RecordCodec(
-            List.of(ACCOUNT_ID, OWNER_ID, FEE_TIER, CREATED_KEY_COUNT, TRANSFER_COUNT, CREATE_TIME_MS, NAME));
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+                    ACCOUNT_ID,
+                    OWNER_ID,
+                    FEE_TIER,
+                    CREATED_KEY_COUNT,
+                    TRANSFER_COUNT,
+                    CREATE_TIME_MS,
+                    NAME,
+                    KEY_QUOTA_TIME_MS))
+            .introduceFields(RulesVersion.V6, KEY_QUOTA_TIME_MS);
 
     private MemberRecord() {}
 }

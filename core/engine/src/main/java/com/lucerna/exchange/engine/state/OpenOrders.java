@@ -221,6 +221,9 @@ public final class OpenOrders {
     private void addStop(long order) {
         boolean isInPosition = !isVoided(order);
         long stops = stopSides.addOrder(order, getPosition(order));
+        if (OrderRecord.isResting(order)) {
+            stopSides.restingStops.addOrder(order);
+        }
         if (isInPosition) {
             boolean hasOpenLots =
                     OrderRecord.isResting(order) && !OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY);
@@ -255,6 +258,9 @@ public final class OpenOrders {
 
     public void addToBook(long order, Market market) {
         market.getBook(OrderRecord.getSide(order)).appendOrder(order);
+        if (stopSides.findSideOf(order) != NO_RECORD) {
+            stopSides.restingStops.addOrder(order);
+        }
         addToPosition(order);
         marginSums.updateExposure(getAccount(order), getPosition(order));
     }
@@ -277,6 +283,9 @@ public final class OpenOrders {
 
     public void removeFromBook(long order, Market market) {
         market.getBook(OrderRecord.getSide(order)).removeOrder(order);
+        if (stopSides.findSideOf(order) != NO_RECORD) {
+            stopSides.restingStops.removeOrder(order);
+        }
         if (isVoided(order)) {
             return;
         }

@@ -23,6 +23,9 @@ public final class Owners {
     public final Table members;
     public final Table controls;
 
+    /** Includes each owner that has a resting stop which a trading state forbids to trade. */
+    public final IdSet restrictedOwnerIds;
+
     private final AccountState accounts;
     private final Sessions sessions;
     private final IdSet memberIds;
@@ -39,6 +42,7 @@ public final class Owners {
         members = new Table(store, MemberRecord.LAYOUT, EngineLimits.MAX_ID + 1);
         controls = new Table(store, RiskControlRecord.LAYOUT, MAX_CONTROL_COUNT);
         memberIds = new IdSet(store, "member ids", EngineLimits.MAX_ID);
+        restrictedOwnerIds = new IdSet(store, "restricted owner ids", EngineLimits.MAX_ID);
         Table nodes = SortedIndex.createNodeTable(store, MAX_CONTROL_COUNT + EngineLimits.MAX_ID);
         controlsByOwner = new SortedIndex(nodes);
         keysByOwner = new SortedIndex(nodes);
@@ -143,6 +147,7 @@ public final class Owners {
     public long claimControl(RiskLevel level, int targetId) {
         long member = claimMember(getAccountId(level, targetId));
         long target = getTarget(level, targetId);
+        restrictedOwnerIds.addId(MemberRecord.OWNER_ID.get(member));
         if (getControlField(level).get(target) == NO_INDEX) {
             long control = controls.allocateRecord();
             RiskControlRecord.LEVEL.set(control, level.value());
@@ -239,6 +244,13 @@ public final class Owners {
                         node -> node != NO_RECORD && SortedIndex.getMajor(node) == ownerId,
                         index::findNextNode)
                 .map(node -> table.getRecord(SortedIndex.getValue(node)));
+    }
+
+    void clearLaterFields(int rulesVersion) {
+        for (int index = 1; index < members.getIndexLimit(); index++) {
+            members.prepareWrite(members.getRecord(index));
+            MemberRecord.CODEC.clearLaterFields(members.getRecord(index), rulesVersion);
+        }
     }
 
     long getLiveBytes() {

@@ -10,6 +10,7 @@ import com.lucerna.exchange.engine.memory.Table;
 /** The sums with which a mass cancel spares the orders that have a trigger, without visiting them. */
 public final class StopSides {
     public final Table table;
+    public final RestingStops restingStops;
 
     private final KnownOrders knownOrders;
     private final Table nodes;
@@ -25,6 +26,7 @@ public final class StopSides {
         this.knownOrders = knownOrders;
         table = new Table(store, StopSideRecord.LAYOUT, EngineLimits.MAX_OPEN_ORDERS);
         nodes = SortedIndex.createNodeTable(store, 3 * EngineLimits.MAX_OPEN_ORDERS);
+        restingStops = new RestingStops(store, knownOrders);
         sideByKey = new SortedIndex(nodes);
         ordersBySide = new SortedIndex(nodes);
         sparingSides = new SortedIndex(nodes);
@@ -128,7 +130,7 @@ public final class StopSides {
     }
 
     long getLiveBytes() {
-        return table.getLiveBytes() + nodes.getLiveBytes();
+        return table.getLiveBytes() + nodes.getLiveBytes() + restingStops.getLiveBytes();
     }
 
     private static long computeKey(long position, int side) {

@@ -7,7 +7,6 @@ import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
-import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
@@ -19,8 +18,6 @@ import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
 /** Issues and revokes API keys, for the administrator and for owners. */
 final class ApiKeys {
     private static final int MAX_UNREVOKED_KEYS_PER_OWNER = 256;
-    /** Key ids are never reused, so this bounds the ids that one owner can take. */
-    private static final int MAX_CREATED_KEYS_PER_OWNER = 4_096;
 
     private final ExchangeState state;
     private final Connections connections;
@@ -75,12 +72,10 @@ final class ApiKeys {
                 : rules.skipReservedIds(Math.max(state.sessions.assignedKeyIds.getMaxId(rules) + 1, minId));
         boolean hasOwnerKey = state.owners.hasOwnerKey(ownerId);
         if (keyId > OwnerKeyQuotas.getMaxAssignedId(rules, hasOwnerKey)
-                || MemberRecord.CREATED_KEY_COUNT.get(state.owners.getMember(ownerId))
-                        >= (hasOwnerKey ? OwnerKeyQuotas.MAX_CREATED_KEYS : MAX_CREATED_KEYS_PER_OWNER)
-                || state.owners.listCreatedKeys(ownerId).count() >= MAX_UNREVOKED_KEYS_PER_OWNER) {
+                || state.owners.listCreatedKeys(ownerId).count() >= MAX_UNREVOKED_KEYS_PER_OWNER
+                || !KeyQuota.tryChargeKey(state, ownerId, keyId)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
-        MemberRecord.CREATED_KEY_COUNT.add(state.owners.claimMember(ownerId), 1);
         long key = state.sessions.createKey(keyId, accountId, scopes);
         KeyRecord.CREATOR_KEY_ID.set(key, SessionRecord.KEY_ID.get(session));
         state.owners.indexKey(key);

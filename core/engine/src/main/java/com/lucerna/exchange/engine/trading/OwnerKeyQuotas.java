@@ -9,7 +9,6 @@ import com.lucerna.exchange.protocol.Limits;
  * ids and sessions, and the administrator's traders keep the rest.
  */
 final class OwnerKeyQuotas {
-    static final int MAX_CREATED_KEYS = 256;
     static final int MAX_SUB_ACCOUNTS = 16;
     static final int MAX_SESSIONS_PER_KEY = 32;
 

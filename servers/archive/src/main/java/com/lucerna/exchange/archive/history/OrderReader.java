@@ -134,7 +134,7 @@ final class OrderReader {
             reply.buffer()
                     .putByte(
                             order.callbackPpm(event.callbackPpm())
-                                    .extremePriceTicks(0)
+                                    .extremePriceTicks(event.extremePriceTicks())
                                     .stopFlags()
                                     .offset(),
                             (byte) (stopFlags == null ? 0 : stopFlags.getRaw()));

@@ -148,6 +148,7 @@ final class EventWriter {
                 .hasTriggered(order.getTriggeredFlag())
                 .expireTimeMs(order.expireTimeMs)
                 .callbackPpm(order.callbackPpm)
+                .extremePriceTicks((int) order.extremeTicks)
                 .clientOrderId(order.clientOrderId);
         order.encodeFlags(event.flags());
         order.encodeStopFlags(event.stopFlags());

@@ -67,7 +67,12 @@ final class Matching {
             if (reachedOrder.isEmpty()) {
                 break;
             }
-            boolean isRemovable = isRemovable(reachedOrder.get());
+            boolean isRemovable = isRemovable(reachedOrder.get())
+                    || (state.hasRules(RulesVersion.V6)
+                            && order.canRest()
+                            && order.market
+                                    .findReachedOrders(order.side, order.priceTicks)
+                                    .noneMatch(this::isStep));
             boolean hasExtraBudget =
                     state.hasRules(RulesVersion.V4) && order.canRest() && state.extraRemovalCount < 32_768;
             if (!isStep(reachedOrder.get()) && isRemovable && (lapsedCount < stepLimit || hasExtraBudget)) {

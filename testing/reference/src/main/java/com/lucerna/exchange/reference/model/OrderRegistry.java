@@ -215,6 +215,25 @@ final class OrderRegistry {
                 || state.openOrders.values().stream().allMatch(Order::isActive)) {
             state.removalCursor = 0;
         }
+        for (Order order : findRestrictedStops()
+                .limit(BASE_REMOVAL_COUNT + inputBytes / INPUT_BYTES_PER_REMOVAL)
+                .toList()) {
+            boolean hasLapsed = !order.isActive() || order.isExpired(state.earliestMs);
+            removeOrder(order, hasLapsed ? findLapseReason(order).orElseThrow() : OrderReason.RISK_CONTROL);
+        }
+    }
+
+    /** Returns the resting stops that a trading state forbids to trade, in removal order. */
+    Stream<Order> findRestrictedStops() {
+        return state.openOrders.values().stream()
+                .filter(order -> order.triggerKind != TriggerKind.NONE
+                        && order.status == OrderStatus.OPEN
+                        && state.hasRules(RulesVersion.V6)
+                        && state.ownership.isRestricted(order))
+                .sorted(Comparator.<Order>comparingInt(order -> state.ownership.getOwnerId(order.account.id))
+                        .thenComparingInt(order -> order.account.getHolder().id)
+                        .thenComparingInt(order -> order.keyId)
+                        .thenComparing(order -> order.isReduceOnly));
     }
 
     boolean isFull() {

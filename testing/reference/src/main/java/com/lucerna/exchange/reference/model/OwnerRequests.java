@@ -22,13 +22,18 @@ import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The commands of an owner. */
 final class OwnerRequests {
+    /** By owner id, the steady time from which its quota of created keys is full again. */
+    final Map<Integer, Long> keyQuotaTimesMs = new HashMap<>();
+
     private final ExchangeState state;
     private final Ownership ownership;
     private final Ledger ledger;
@@ -114,19 +119,25 @@ final class OwnerRequests {
                 ? ExchangeState.findUnusedEngineId(state.keys.keySet(), minId)
                 : Math.max(minId, state.findMaxAssignedId(state.keys.keySet()) + 1);
         int keyId = ExchangeState.isReservedId(firstId) ? 60_000_000 : firstId;
+        boolean hasOwnerKey = ownership.hasOwnerKey(owner.id);
+        long quotaTimeMs = Math.max(state.steadyMs, keyQuotaTimesMs.getOrDefault(owner.id, 0L))
+                + TimeUnit.HOURS.toMillis(hasOwnerKey && keyId >= 18_000_000 ? 64 : 1);
         require(
-                !ownership.hasOwnerKey(owner.id)
-                        || (ownership.findCreatedKeys(owner.id).count() < 256 && keyId <= 20_000_000),
+                state.hasRules(RulesVersion.V6)
+                        ? quotaTimeMs <= state.steadyMs + TimeUnit.HOURS.toMillis(hasOwnerKey ? 1_024 : 4_096)
+                        : ownership.findCreatedKeys(owner.id).count() < (hasOwnerKey ? 256 : 4_096),
                 ResultCode.LIMIT_EXCEEDED);
         require(
-                keyId <= state.getMaxId()
-                        && ownership.findCreatedKeys(owner.id).count() < 4_096
+                keyId <= (hasOwnerKey ? 20_000_000 : state.getMaxId())
                         && ownership
                                         .findCreatedKeys(owner.id)
                                         .filter(key -> !state.revokedKeyIds.contains(key.id()))
                                         .count()
                                 < 256,
                 ResultCode.LIMIT_EXCEEDED);
+        if (state.hasRules(RulesVersion.V6)) {
+            keyQuotaTimesMs.put(owner.id, quotaTimeMs);
+        }
         state.keys.put(keyId, new ExchangeState.Key(keyId, account, (byte) scopes.getRaw()));
         ownership.creatorKeyIds.put(keyId, sender.id());
         return Outcome.createFromCode(ResultCode.OK, keyId);

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
@@ -251,7 +252,10 @@ final class QueryReplies {
                     .triggerPriceTicks(order.triggerPriceTicks)
                     .expireTimeMs(order.expireTimeMs)
                     .createTimeMs(order.createTimeMs)
-                    .updateTimeMs(order.isVoided ? 0 : order.updateTimeMs)
+                    .updateTimeMs(
+                            order.isOpen() && !order.isActive() && state.hasRules(RulesVersion.V6)
+                                    ? state.nowMs
+                                    : order.isVoided ? 0 : order.updateTimeMs)
                     .requestedLots((int) order.requestedLots)
                     .reason(order.getVisibleReason())
                     .selfTrade(order.selfTrade)

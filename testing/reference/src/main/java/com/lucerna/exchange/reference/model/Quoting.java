@@ -205,7 +205,8 @@ final class Quoting {
         for (Order order : market.findReachedOrders(best.side, best.priceTicks).toList()) {
             if (!quotes.contains(order)) {
                 require(
-                        matching.isRemovable(order) && state.extraRemovalCount < 32_768,
+                        (state.hasRules(RulesVersion.V6) ? !matching.isStep(order) : matching.isRemovable(order))
+                                && state.extraRemovalCount < 32_768,
                         ResultCode.POST_ONLY_WOULD_CROSS);
                 state.extraRemovalCount++;
                 registry.removeOrder(order, registry.findLapseReason(order).orElseThrow());

@@ -270,6 +270,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public boolean hasPendingWork() {
         return !timers.findDueTimers().isEmpty()
                 || registry.findLapsedOrders().findAny().isPresent()
+                || registry.findRestrictedStops().findAny().isPresent()
                 || !orderEntry.findDueTriggers().isEmpty()
                 || !orderEntry.findRetries().isEmpty()
                 || !orderEntry.findTrailingMoves().isEmpty()
@@ -331,6 +332,7 @@ public final class ReferenceEngine implements BatchExecutor {
 
         if (!state.hasRules(RulesVersion.V6)) {
             orderEntry.retryCursor = 0;
+            ownerRequests.keyQuotaTimesMs.clear();
             state.marginSettings.forEach(setting -> setting.orderMargin = 0);
             state.marginSettings.forEach(setting -> setting.collateralPriority = 0);
         }

@@ -203,17 +203,21 @@ public final class Matcher {
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
             if (!openOrders.canTrade(maker, nowMs) && state.getRules().skipsLapsedMakers()) {
-                if (openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state))
-                        && (budget.allowsStep(accountId, attributes, lapsedCount)
-                                || (OrderRecord.canRest(attributes) && budget.claimExtraRemoval()))) {
-                    lapsedCount++;
-                    remover.removeVoidedOrExpired(maker, market);
+                long lapsedMaker = maker;
+                boolean isWithheld = !openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state));
+                if (!isWithheld && tryRemoveLapsedMaker(order, lapsedMaker, market)) {
                     continue;
                 }
                 maker = oppositeBook.getLiveOrders().findLiveOrderAfter(maker, openOrders, nowMs);
                 if (maker == Table.NO_RECORD
                         || oppositeBook.isWorsePrice(
                                 OrderRecord.PRICE_TICKS.get(maker), OrderRecord.PRICE_TICKS.get(order))) {
+                    if (isWithheld
+                            && OrderRecord.canRest(attributes)
+                            && state.getRules().removesCrossedWithheldOrders()
+                            && tryRemoveLapsedMaker(order, lapsedMaker, market)) {
+                        continue;
+                    }
                     // The remainder cannot rest, because it would cross the lapsed orders that the feed still shows.
                     return OrderRecord.canRest(attributes) ? OrderReason.MATCH_LIMIT : null;
                 }
@@ -228,6 +232,17 @@ public final class Matcher {
             }
         } while (oppositeBook.isReachedBy(OrderRecord.PRICE_TICKS.get(order)));
         return null;
+    }
+
+    private boolean tryRemoveLapsedMaker(long taker, long maker, Market market) {
+        int attributes = OrderRecord.ATTRIBUTES.get(taker);
+        if (!budget.allowsStep(OrderRecord.ACCOUNT_ID.get(taker), attributes, lapsedCount)
+                && !(OrderRecord.canRest(attributes) && budget.claimExtraRemoval())) {
+            return false;
+        }
+        lapsedCount++;
+        remover.removeVoidedOrExpired(maker, market);
+        return true;
     }
 
     private @Nullable OrderReason takeStep(long taker, long maker, Market market) {

@@ -167,7 +167,8 @@ public final class OrderRemover {
 
     public boolean hasDueRemovals() {
         return openOrders.voided.hasCancelledOrders()
-                || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
+                || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global)
+                || RiskChecks.findRestrictedStop(state) != NO_RECORD;
     }
 
     /** Removes one slice of expired, voided and invalidated orders. From rules version 4 the markets take turns, because reads of a book wait for it. */
@@ -186,6 +187,14 @@ public final class OrderRemover {
             removeVoidedOrExpired(order, state.markets.getMarket(marketId));
         }
         GlobalRecord.REMOVAL_CURSOR.set(global, isByMarket && openOrders.voided.hasCancelledOrders() ? cursor : 0);
+        for (int i = 0; i < maxCount && (order = RiskChecks.findRestrictedStop(state)) != NO_RECORD; i++) {
+            removeOrder(
+                    order,
+                    state.markets.getMarket(OrderRecord.MARKET_ID.get(order)),
+                    openOrders.isVoidedOrExpired(order, earliestMs)
+                            ? openOrders.getLapseReason(order)
+                            : OrderReason.RISK_CONTROL);
+        }
     }
 
     /** Returns whether it removed an order, so that an excess may remain. */

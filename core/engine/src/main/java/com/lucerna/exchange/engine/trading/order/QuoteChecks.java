@@ -168,12 +168,14 @@ final class QuoteChecks {
      */
     private boolean tryClearBook(Market market, int side, int priceTicks, int groupKey) {
         BookSide book = market.getBook(Sides.getOpposite(side));
+        long expiredByMs = state.getRules().removesCrossedWithheldOrders()
+                ? RuleClocks.getLatestMs(state.global)
+                : RuleClocks.getConfirmedMs(state);
         long order = book.isReachedBy(priceTicks) ? book.findFirstOrder(book.getBestLevelId()) : NO_RECORD;
         while (order != NO_RECORD && !book.isWorsePrice(OrderRecord.PRICE_TICKS.get(order), priceTicks)) {
             long nextOrder = book.findNextOrder(order);
             if (!state.ownedOrders.isCurrentQuote(order, groupKey) || state.openOrders.isVoided(order)) {
-                if (!state.openOrders.isVoidedOrExpired(order, RuleClocks.getConfirmedMs(state))
-                        || !budget.claimExtraRemoval()) {
+                if (!state.openOrders.isVoidedOrExpired(order, expiredByMs) || !budget.claimExtraRemoval()) {
                     return false;
                 }
                 remover.removeVoidedOrExpired(order, market);

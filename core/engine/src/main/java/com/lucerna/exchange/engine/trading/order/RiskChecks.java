@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -58,6 +59,39 @@ public final class RiskChecks {
                 ? TradingState.REDUCE_ONLY
                 : TradingState.ACTIVE;
         return state.owners.getStrictestState(OrderRecord.ACCOUNT_ID.get(maker), keyId) > maxState.value();
+    }
+
+    /** Returns the first resting stop for which {@link #isMakerRestricted} holds, by (owner, account, key, reduce-only, order id), or no record. */
+    static long findRestrictedStop(ExchangeState state) {
+        IdSet ownerIds = state.owners.restrictedOwnerIds;
+        for (int ownerId;
+                state.getRules().removesRestrictedStops() && (ownerId = ownerIds.findIdFrom(0)) != IdSet.NO_ID;
+                ownerIds.removeId(ownerId)) {
+            long firstOrder = NO_RECORD;
+            int firstId = Integer.MAX_VALUE;
+            for (long member = state.owners.getMember(ownerId);
+                    member != NO_RECORD;
+                    member = state.owners.findNextMember(member)) {
+                int accountId = MemberRecord.ACCOUNT_ID.get(member);
+                long order = accountId < firstId ? findRestrictedStop(state, accountId) : NO_RECORD;
+                if (order != NO_RECORD) {
+                    firstOrder = order;
+                    firstId = accountId;
+                }
+            }
+            if (firstOrder != NO_RECORD) {
+                return firstOrder;
+            }
+        }
+        return NO_RECORD;
+    }
+
+    private static long findRestrictedStop(ExchangeState state, int holderId) {
+        long order = state.stopSides.restingStops.findFirstGroup(holderId);
+        while (order != NO_RECORD && !isMakerRestricted(state, order)) {
+            order = state.stopSides.restingStops.findNextGroup(order);
+        }
+        return order;
     }
 
     private ResultCode checkMemberOrder(OrderRequest request, long addedLots, long position, Market market) {

@@ -203,6 +203,15 @@ final class OrderQueries {
         }
     }
 
+    /** The last event of a cancelled order that awaits its removal is still to come, so the present is the earliest time that it can have. */
+    private long getUpdateTimeMs(long order) {
+        boolean awaitsRemoval = state.openOrders.getVisibleStatus(order) != OrderRecord.getStatus(order);
+        if (awaitsRemoval && state.getRules().reportsTimeOfPendingRemovals()) {
+            return state.getNowMs();
+        }
+        return awaitsRemoval && state.openOrders.isVoided(order) ? 0 : state.lastOrderEvents.getTimeMs(order);
+    }
+
     private OrdersReplyEncoder writeRows(int accountId) {
         OrdersReplyEncoder encoder = reply.beginReply(ordersReply)
                 .sequence(AccountRecord.SEQUENCE.get(state.accounts.getAccount(accountId)));
@@ -211,7 +220,6 @@ final class OrderQueries {
             long order = rowOrders[i];
             int attributes = OrderRecord.ATTRIBUTES.get(order);
             long extension = state.knownOrders.getExtension(order);
-            boolean isVoided = OrderRecord.isOpen(order) && state.openOrders.isVoided(order);
             rows.next()
                     .orderId(OrderRecord.ORDER_ID.get(order))
                     .marketId(OrderRecord.MARKET_ID.get(order))
@@ -225,7 +233,7 @@ final class OrderQueries {
                     .triggerPriceTicks(OrderExtensionRecord.TRIGGER_PRICE_TICKS.get(extension))
                     .expireTimeMs(OrderExtensionRecord.EXPIRE_TIME_MS.get(extension))
                     .createTimeMs(OrderRecord.CREATE_TIME_MS.get(order))
-                    .updateTimeMs(isVoided ? 0 : state.lastOrderEvents.getTimeMs(order))
+                    .updateTimeMs(getUpdateTimeMs(order))
                     .requestedLots(OrderExtensionRecord.REQUESTED_LOTS.get(extension))
                     .reason(state.openOrders.getVisibleReason(order))
                     .selfTrade(SelfTradeMode.get((short) OrderRecord.unpackSelfTradeMode(attributes)))

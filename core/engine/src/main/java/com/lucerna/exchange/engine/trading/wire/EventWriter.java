@@ -36,6 +36,7 @@ import com.lucerna.exchange.protocol.sbe.MarginEventEncoder;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.PriceEventEncoder;
@@ -66,6 +67,13 @@ public final class EventWriter {
     private static final int SHORT_ORDER_HEADER = MessageWriter.getEarlierHeader(OrderEventEncoder.TEMPLATE_ID, 2);
 
     private static final int SHORT_ORDER_LENGTH = OrderEventEncoder.stopFlagsEncodingOffset();
+
+    /** A window cannot downgrade its events, so rules version 5 writes that of a stop in its own layout. */
+    private static final int EXTREME_PRICE_VERSION = OrderEventDecoder.extremePriceTicksSinceVersion();
+
+    private static final int EARLIER_STOP_HEADER =
+            MessageWriter.getEarlierHeader(OrderEventEncoder.TEMPLATE_ID, EXTREME_PRICE_VERSION - 1);
+    private static final int EARLIER_STOP_LENGTH = OrderEventEncoder.extremePriceTicksEncodingOffset();
 
     /** A fill of an account without margin settings has the layout of the first version. */
     private static final int SHORT_FILL_HEADER =
@@ -214,9 +222,12 @@ public final class EventWriter {
         int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
         long sequence = takeAccountSequence(accounts.getAccount(accountId));
         boolean hasStopTerms = OrderExtensionRecord.hasStopTerms(extension);
-        int blockLength = hasStopTerms ? OrderEventEncoder.BLOCK_LENGTH : SHORT_ORDER_LENGTH;
+        boolean hasExtremePrice = messageVersion >= EXTREME_PRICE_VERSION;
+        int stopLength = hasExtremePrice ? OrderEventEncoder.BLOCK_LENGTH : EARLIER_STOP_LENGTH;
+        int stopHeader = hasExtremePrice ? ORDER_EVENT_HEADER : EARLIER_STOP_HEADER;
+        int blockLength = hasStopTerms ? stopLength : SHORT_ORDER_LENGTH;
         long block = appendMessage(
-                hasStopTerms ? ORDER_EVENT_HEADER : SHORT_ORDER_HEADER,
+                hasStopTerms ? stopHeader : SHORT_ORDER_HEADER,
                 blockLength + 1 + idLength,
                 OutputRecord.ROUTE_ACCOUNT,
                 accountId);
@@ -253,6 +264,11 @@ public final class EventWriter {
             putInt(
                     block + OrderEventEncoder.callbackPpmEncodingOffset(),
                     OrderExtensionRecord.CALLBACK_PPM.get(extension));
+        }
+        if (hasStopTerms && hasExtremePrice) {
+            putInt(
+                    block + OrderEventEncoder.extremePriceTicksEncodingOffset(),
+                    OrderExtensionRecord.EXTREME_TICKS.get(extension));
         }
         putByte(block + blockLength, idLength);
         if (idLength > 0) {
