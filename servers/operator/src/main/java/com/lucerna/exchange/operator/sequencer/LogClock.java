@@ -56,7 +56,7 @@ public final class LogClock {
 
     private long slewMonotonicMs;
 
-    /** Whether the two middle clocks of an even count disagree, and the log did not vouch for the earlier one. */
+    /** Whether the two middle clocks of an even count disagree, and neither the log nor an established time vouches for the earlier one. */
     private boolean isMedianDisputed;
 
     private boolean isDisputeLogged = true;
@@ -177,6 +177,7 @@ public final class LogClock {
         long steppedMs = confirmedMs + medianSteps.getStepMs();
         long upperMedianMs = medianClock.getUpperMedianMs(monotonicMs);
         isMedianDisputed = isDisputeLogged
+                && !isEstablished
                 && upperMedianMs - steppedMs > MAX_SKEW_MS
                 && (isMedianDisputed || Math.abs(confirmedMs - previousTimeMs) > MAX_ENTRY_INTERVAL_MS);
         slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs));

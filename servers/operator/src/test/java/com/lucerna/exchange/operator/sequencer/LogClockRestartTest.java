@@ -60,7 +60,7 @@ class LogClockRestartTest {
 
         assertThat(restarted.getClusterTimeMs()).isEqualTo(getTrueTimeMs());
         assertThat(leader.advanceLogTimeMs(getTrueTimeMs() - 3_000)).isEqualTo(getTrueTimeMs());
-        assertThat(leader.getLatestOffsetMs()).isEqualTo(700);
+        assertThat(leader.getLatestOffsetMs()).isZero();
         assertThat(leader.getClusterTimeMs()).isEqualTo(getTrueTimeMs());
     }
 

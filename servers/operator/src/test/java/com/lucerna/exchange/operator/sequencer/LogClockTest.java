@@ -63,6 +63,23 @@ class LogClockTest {
         assertOffsets(0, 0);
     }
 
+    @ParameterizedTest(name = "ownError={0} peerError={1}")
+    @CsvSource({"3600000, 0", "-3600000, 0", "0, 3600000", "0, -3600000"})
+    void confirmedTimeOfARunningPeerDecidesBetweenTwoClocksAfterAnOutage(long ownError, long peerError) {
+        ownErrorMs = ownError;
+        clock = startClock();
+        long timeMs = TRUE_TIME_MS - 30_000;
+
+        for (; elapsedMs < 60_000; elapsedMs += 100) {
+            long trueTimeMs = TRUE_TIME_MS + elapsedMs;
+            clock.recordPeerSample(
+                    1, /* isLeader= */ false, new LogClock.Sample(trueTimeMs + peerError, trueTimeMs, 0), 0);
+            timeMs = clock.advanceLogTimeMs(timeMs);
+            assertThat(timeMs).isEqualTo(trueTimeMs);
+            assertOffsets(0, 0);
+        }
+    }
+
     @ParameterizedTest(name = "rulesVersion={0}")
     @CsvSource({"2, 0", "3, 0", "4, 3600000"})
     void oneClockThatIsAheadSetsNoBoundUnderEarlierRules(int rulesVersion, long expectedOffsetMs) {
