@@ -1,13 +1,17 @@
 # The 24-hour ticker covers less than a day without a mark
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
 **How it showed.** Without an archive, the ticker had `count` 0 after a restart although a trade was minutes old.
 
-**Cause.** `Tickers` starts the window after a period that the feed and the archive both lack, and never widens it again.
+**Cause.** `Tickers` started the window after a period that the feed and the archive both lacked, and never widened it again.
 
-**Not tried yet.** A refusal would take the ticker away for a day, also from clients that need only its last price. A mark in the reply and in the streams, and a repeated backfill, would avoid that.
+**Fix.** It keeps the missing periods of each market, and reads the archive again every 5 s. Until they are filled or a day old, the reply and the streams have `"isPartial": true`.
 
-**Test.** `TickerTest.coversTheWholeDayOnceTheArchiveHasFilledItsGap`, which is expected to fail. It shows the case of a filled gap.
+**Rejected.** A refusal would take the ticker away for a day, also from clients that need only its last price.
+
+**Cost.** One read of a market's candles every 5 s while a gap lasts.
+
+**Test.** `TickerTest.coversTheWholeDayOnceTheArchiveHasFilledItsGap`, `marksAPartialDayUntilItHasReadTheFilledGap` and `servesTheTradesOfTheFeedIfTheExchangeHasNoArchive`.

@@ -1,13 +1,16 @@
 # With a retention, an empty list is an error although nothing has expired
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
 **How it showed.** On a new exchange with `retention_days = 365`, each empty list without a period was -1127, and `lucerna statement` exited with 6.
 
-**Cause.** `HistoryReader` reports a gap whenever a query starts before the retention, even if the exchange did not exist then.
+**Cause.** `HistoryReader` reported a gap whenever a query started before the retention, even if the exchange did not exist then. The web API could not tell that gap from lost history.
 
-**Attempt.** With the time of the log's first entry in `IndexProgress`, the gap appeared only once that entry had expired, and the index tests passed. Candles kept the gap, because one can start before the first entry. It was left out, because `StatementSecretBackupTest.statementNamesTheGapThatHidesItsOpeningCash` gets its gap from this bug, and first needs a real one.
+**Fix.** The index stores the time of the log's first entry, and the gap appears only once that has expired. It is marked, and a web list without a start covers the retention without an error.
 
-**Test.** `ScriptedHistoryTest.reportsNoGapBeforeTheFirstEntryHasExpired`, which is expected to fail.
+**Cost.** Eight bytes in the index's progress row, which earlier releases ignore. An index of an earlier release lacks the time, and reports the gap until it is rebuilt. Candles keep the gap, because one can start before the first entry.
+
+**Test.** `ScriptedHistoryTest.reportsNoGapBeforeTheFirstEntryHasExpired` and `HistoryCallTest.reportsExpiredRowsOnlyToACallThatAsksForTheirPeriod`.
+`StatementSecretBackupTest.statementNamesTheGapThatHidesItsOpeningCash` got its gap from this bug, and now removes the time from the index first.

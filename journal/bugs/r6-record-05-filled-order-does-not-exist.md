@@ -1,6 +1,6 @@
 # A filled order "does not exist" while only an archive with a new disk runs
 
-State: open, except for the first 23 hours of the new disk.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,8 +8,10 @@ State: open, except for the first 23 hours of the new disk.
 
 **Cause.** Every gap from time 0 counted as expired history. A lost disk gives the same gap as a retention.
 
-**Partial fix.** A retention is at least a day, so a gap that ended within the last 23 hours is -1127. For an older gap the answer stays -2013, with the archive's start in `msg`. Refusing those too would take -2013 from every exchange with a retention for good. A full fix needs a mark for the retention's gap in `HistoryReply`, which was not tried.
+**Fix.** `HistoryReply` marks the gap of the retention with `isExpired`. Only that gap gives -2013, and any other -1127.
 
-**Cost.** For 23 hours after an archive starts without the earlier history, an order that never existed is -1127 there.
+**Failed attempt.** Taking every gap that ended over 23 hours ago for a retention left the bug for an archive that lacked its start for longer.
 
-**Test.** `HistoryCallTest.reportsAGapForAnOrderThatAReplacedArchiveMayLack`, and `reportsAGapForAnOrderThatAnArchiveHasLackedForDays`, which is expected to fail.
+**Cost.** An account with events in a gap gets -1127 for a client order id that never existed, until the gap is filled or has expired. The same holds for the retention while an archive of an earlier release answers.
+
+**Test.** `HistoryCallTest.reportsAGapForAnOrderThatAReplacedArchiveMayLack`, `reportsAGapForAnOrderThatAnArchiveHasLackedForDays` and `reportsExpiredRowsOnlyToACallThatAsksForTheirPeriod`.

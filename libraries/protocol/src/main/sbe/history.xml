@@ -63,6 +63,7 @@
     <group name="gaps" id="3">
       <field name="fromTimeMs" id="4" type="int64"/>
       <field name="toTimeMs" id="5" type="int64"/>
+      <field name="isExpired" id="7" type="Flag" sinceVersion="5" description="The period is past the archive's retention"/>
     </group>
     <data name="rows" id="6" type="LongBytes"/>
   </sbe:message>

@@ -353,7 +353,7 @@ final class HistoryIndexTest {
             history.archiveEntries(0, history.getEntryCount());
             history.expiryTimeMs = 0;
             HistoryPage<PublicTrade> page = history.readPage(0, HistoryQuery.TRADES);
-            assertThat(page.gaps()).containsExactly(new HistoryPage.Gap(0, expiryTimeMs - 1));
+            assertThat(page.gaps()).containsExactly(new HistoryPage.Gap(0, expiryTimeMs - 1, /* isExpired= */ true));
             assertThat(page.rows()).isNotEmpty().allMatch(trade -> trade.timeMs() >= expiryTimeMs);
         }
     }

@@ -154,7 +154,6 @@ final class ScriptedHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ledger-08-retention-makes-empty-lists-errors", message = "gaps before any expiry")
     void reportsNoGapBeforeTheFirstEntryHasExpired() throws IOException {
         try (var history =
                 new ArchivedHistory(directory, RulesVersion.CURRENT, ScriptedHistoryTest::executeTakerFill)) {
@@ -166,6 +165,13 @@ final class ScriptedHistoryTest {
             assertThat(history.readPage(TRADER, HistoryQuery.FILLS).gaps())
                     .as("gaps before any expiry")
                     .isEmpty();
+
+            history.restartIndexer();
+            assertThat(history.readPage(TRADER, HistoryQuery.FILLS).gaps()).isEmpty();
+            history.expiryTimeMs = history.getTimeMs(1) + 1;
+            assertThat(history.readPage(TRADER, HistoryQuery.FILLS).gaps())
+                    .singleElement()
+                    .matches(gap -> gap.isExpired());
         }
     }
 

@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record HistoryPage<T>(
         List<T> rows, List<Gap> gaps, @Nullable HistoryQuery<T> nextQuery) {
-    /** A period before the archive's start, past its retention, or in a hole. Both times are inclusive. */
-    public record Gap(long fromTimeMs, long toTimeMs) {
+    /**
+     * A period before the archive's start, past its retention, or in a hole. Both times are inclusive.
+     *
+     * @param isExpired whether it is past the retention; an archive of an earlier release never says so
+     */
+    public record Gap(long fromTimeMs, long toTimeMs, boolean isExpired) {
+        public Gap(long fromTimeMs, long toTimeMs) {
+            this(fromTimeMs, toTimeMs, false);
+        }
+
         @Override
         public String toString() {
             return (fromTimeMs == 0 ? "up" : "from " + Instant.ofEpochMilli(fromTimeMs)) + " to "

@@ -179,7 +179,9 @@ public final class HistoryQuery<T> {
     public HistoryPage<T> decodePage(DirectBuffer buffer, int offset) {
         HistoryReplyDecoder reply = Messages.wrapDecoder(new HistoryReplyDecoder(), buffer, offset);
         List<HistoryPage.Gap> gaps = new ArrayList<>();
-        reply.gaps().forEach(gap -> gaps.add(new HistoryPage.Gap(gap.fromTimeMs(), gap.toTimeMs())));
+        reply.gaps()
+                .forEach(gap ->
+                        gaps.add(new HistoryPage.Gap(gap.fromTimeMs(), gap.toTimeMs(), gap.isExpired() == Flag.YES)));
         var list = new UnsafeBuffer();
         reply.wrapRows(list);
         List<T> rows = new ArrayList<>();

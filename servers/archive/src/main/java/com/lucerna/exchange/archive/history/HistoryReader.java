@@ -43,6 +43,7 @@ public final class HistoryReader {
     private final IndexView view;
     private final HistoryFilter filter;
     private final PageBuilder page;
+    private final long retentionStartMs;
     private final long expiryTimeMs;
     private final OrderEventDecoder orderEvent = new OrderEventDecoder();
 
@@ -57,9 +58,11 @@ public final class HistoryReader {
         this.filter = filter;
         page = new PageBuilder(view, filter, scanLimit);
         IndexProgress progress = IndexProgress.readProgress(view);
-        expiryTimeMs = Math.max(
-                Math.max(minExpiryTimeMs, progress.expiryTimeMs()),
-                filter.isForSamples() ? progress.samplesFromMs() : 0);
+        long cutoffMs = Math.max(minExpiryTimeMs, progress.expiryTimeMs());
+        // A candle can start before the log's first entry.
+        boolean hasAllRows = cutoffMs <= progress.firstTimeMs() && filter.kind() != HistoryKind.CANDLES;
+        retentionStartMs = hasAllRows ? 0 : cutoffMs;
+        expiryTimeMs = Math.max(retentionStartMs, filter.isForSamples() ? progress.samplesFromMs() : 0);
         fromTimeMs = filter.fromTimeMs();
     }
 
@@ -100,7 +103,7 @@ public final class HistoryReader {
             case FUNDING_RATES -> scanPublicRows(Table.FUNDING_RATES, page::addRow);
             default -> readCandles();
         }
-        return page.encodeReply(listGaps());
+        return page.encodeReply(listGaps(), retentionStartMs);
     }
 
     /** An order can change at any time after it was placed, so later gaps concern a query for orders too. */

@@ -71,6 +71,7 @@ final class HistoryWriter {
     private long lastOrderId;
     private long lastOrderTimeMs;
     private long expiryTimeMs;
+    private long firstTimeMs;
 
     /** Continues after {@code progress}, from the state that {@code accounts} reads. */
     HistoryWriter(IndexStore store, IndexProgress progress, AccountReader accounts, LongSupplier expiryTimeSupplier) {
@@ -83,6 +84,7 @@ final class HistoryWriter {
         lastOrderId = progress.lastOrderId();
         lastOrderTimeMs = progress.lastOrderTimeMs();
         expiryTimeMs = progress.expiryTimeMs();
+        firstTimeMs = progress.firstTimeMs();
         samplesFromMs = progress.samplesFromMs();
         candleWriter = new CandleWriter(accounts.readOpenInterestLots());
         Arrays.setAll(systemCash, accounts::getCash);
@@ -145,6 +147,7 @@ final class HistoryWriter {
         DirectBuffer outputs = batch.outputs.getBuffer();
         int offset = 0;
         for (OutputBatch.Step step : batch.steps) {
+            firstTimeMs = position == 0 ? step.timeMs() : firstTimeMs;
             advanceTo(step.position(), step.timeMs(), step.hashPrefix());
             for (; offset < step.endOffset(); offset += OutputRecord.getRecordLength(outputs, offset)) {
                 addRecord(outputs, offset);
@@ -176,7 +179,8 @@ final class HistoryWriter {
                         lastOrderId,
                         lastOrderTimeMs,
                         expiryTimeMs,
-                        samplesFromMs)
+                        samplesFromMs,
+                        firstTimeMs)
                 .encodeRow());
         var batch = new RowBatch(rows);
         rows.clear();

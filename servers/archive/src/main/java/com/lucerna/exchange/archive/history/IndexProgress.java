@@ -17,6 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param lastOrderTimeMs the time at which {@code lastOrderId} was placed
  * @param expiryTimeMs the latest time up to which any retention setting has allowed the deletion of rows
  * @param samplesFromMs the time from which the index has price samples. Earlier releases store neither those nor this field.
+ * @param firstTimeMs the time of the log's first entry, or 0 if the index starts with a gap or an earlier release has written it
  */
 record IndexProgress(
         long position,
@@ -26,8 +27,9 @@ record IndexProgress(
         long lastOrderId,
         long lastOrderTimeMs,
         long expiryTimeMs,
-        long samplesFromMs) {
-    static final IndexProgress EMPTY = new IndexProgress(0, 0, 0, 0, 0, 0, 0, 0);
+        long samplesFromMs,
+        long firstTimeMs) {
+    static final IndexProgress EMPTY = new IndexProgress(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     private static final int FORMAT_VERSION = 1;
     private static final int RELEASED_BYTES = 7 * Long.BYTES;
@@ -55,7 +57,8 @@ record IndexProgress(
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
-                bytes.length > RELEASED_BYTES ? reader.readLong() : timeMs + 1);
+                bytes.length > RELEASED_BYTES ? reader.readLong() : timeMs + 1,
+                bytes.length > RELEASED_BYTES + Long.BYTES ? reader.readLong() : 0);
     }
 
     Row encodeRow() {
@@ -67,7 +70,8 @@ record IndexProgress(
         writer.writeLong(lastOrderId)
                 .writeLong(lastOrderTimeMs)
                 .writeLong(expiryTimeMs)
-                .writeLong(samplesFromMs);
+                .writeLong(samplesFromMs)
+                .writeLong(firstTimeMs);
         return new Row(KEY, FORMAT_VERSION, new UnsafeBuffer(writer.toBytes()));
     }
 }

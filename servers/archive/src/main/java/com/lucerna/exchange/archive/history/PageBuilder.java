@@ -5,6 +5,7 @@ import com.lucerna.exchange.archive.index.Row;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyEncoder;
 import java.util.List;
 import java.util.function.Consumer;
@@ -91,15 +92,17 @@ final class PageBuilder {
         return filter.cursorMajor() != 0 && (filter.isDescending() ? order > 0 : order < 0);
     }
 
-    /** {@code gaps} are rows of {@link Table#GAPS}. */
-    DirectBuffer encodeReply(List<Row> gaps) {
+    /** {@code gaps} are rows of {@link Table#GAPS}. The rows before {@code retentionStartMs} have expired. */
+    DirectBuffer encodeReply(List<Row> gaps, long retentionStartMs) {
         return RowMessages.encodeMessage(new HistoryReplyEncoder(), reply -> {
             if (nextKey != null) {
                 reply.cursorMajor(nextKey.major()).cursorMinor(nextKey.minor());
             }
             HistoryReplyEncoder.GapsEncoder group = reply.gapsCount(gaps.size());
-            gaps.forEach(gap ->
-                    group.next().fromTimeMs(gap.number()).toTimeMs(gap.key().major()));
+            gaps.forEach(gap -> group.next()
+                    .fromTimeMs(gap.number())
+                    .toTimeMs(gap.key().major())
+                    .isExpired(gap.key().major() < retentionStartMs ? Flag.YES : Flag.NO));
             reply.putRows(messages.getBuffer(), 0, messages.getLength());
         });
     }

@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.account;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.StopOptions;
-import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -81,11 +80,6 @@ public final class OrderFormat {
                 .put("actualPrice", market.formatAveragePrice(order.filledNotional(), order.filledLots()))
                 .put("actualQty", market.formatQuantity(order.filledLots()));
         return addExecution(reply, market, order.filledLots(), order.filledNotional());
-    }
-
-    /** Returns the client order id that marks a fill of a liquidation or deleveraging. */
-    public static String formatForcedOrderId(FillKind kind, long tradeId) {
-        return kind == FillKind.DELEVERAGE ? "adl_autoclose" : "autoclose-" + tradeId;
     }
 
     private static ObjectNode formatCommonFields(

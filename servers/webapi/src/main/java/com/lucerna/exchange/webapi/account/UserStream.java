@@ -1,7 +1,6 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.OrderState;
-import com.lucerna.exchange.client.StopOptions;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -12,9 +11,6 @@ import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
-import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
-import com.lucerna.exchange.protocol.sbe.TimeInForce;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.market.MarginBrackets;
@@ -157,34 +153,10 @@ public final class UserStream {
         if (fill.orderId() != 0) {
             fillsByOrder.computeIfAbsent(fill.orderId(), _ -> new ArrayList<>()).add(fill);
         } else {
-            String name = OrderFormat.formatForcedOrderId(fill.kind(), fill.tradeId());
-            long notional = market.computeNotional(fill.priceTicks(), fill.lots());
             publishOrder(
-                    new OrderState(
-                            0,
-                            name,
-                            fill.marketId(),
-                            fill.side(),
-                            TimeInForce.IOC,
-                            false,
-                            true,
-                            true,
-                            OrderStatus.FILLED,
-                            fill.priceTicks(),
-                            fill.lots(),
-                            fill.lots(),
-                            notional,
-                            0,
-                            0,
-                            fill.timeMs(),
-                            fill.timeMs(),
-                            OrderReason.TRADED,
-                            0,
-                            SelfTradeMode.NULL_VAL,
-                            TriggerKind.NONE,
-                            false,
-                            StopOptions.NONE,
-                            0),
+                    new ForcedOrderId(fill.marketId(), fill.tradeId())
+                            .createOrder(
+                                    market, fill.kind(), fill.side(), fill.priceTicks(), fill.lots(), fill.timeMs()),
                     "TRADE",
                     fill);
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.client.history.LedgerEntry;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.webapi.account.ForcedOrderId;
 import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.Json;
@@ -74,16 +75,16 @@ public final class AccountHistoryEndpoints {
     }
 
     private CompletableFuture<JsonNode> listOrders(WebAccount account, Parameters parameters) {
-        return listRows(
-                account,
-                parameters,
-                HistoryCall.Listing.createMarketListing(
-                        HistoryQuery.ORDERS,
-                        "orderId",
-                        500,
-                        OrderState::createTimeMs,
-                        OrderState::marketId,
-                        OrderFormat::formatOrder));
+        var listing = HistoryCall.Listing.createMarketListing(
+                HistoryQuery.ORDERS,
+                "orderId",
+                500,
+                OrderState::createTimeMs,
+                OrderState::marketId,
+                OrderFormat::formatOrder);
+        var forcedOrders = new ForcedOrderHistory(account.session, catalog, parameters);
+        return account.limitLists(() -> new HistoryCall(account.session, catalog, parameters)
+                .listRows(listing, _ -> true, parameters.getLong("page", 1), forcedOrders::mergeOrders));
     }
 
     private CompletableFuture<JsonNode> listAlgoOrders(WebAccount account, Parameters parameters) {
@@ -99,11 +100,23 @@ public final class AccountHistoryEndpoints {
     }
 
     private CompletableFuture<JsonNode> listFills(WebAccount account, Parameters parameters) {
+        long orderId = parameters.getLong("orderId", 0);
+        if (orderId < 0) {
+            boolean isFirstPage = parameters.getLong("page", 1) == 1;
+            return new ForcedOrderHistory(account.session, catalog, parameters)
+                    .findFill(orderId)
+                    .thenApply(known -> Json.createArray(known.stream()
+                            .filter(fill -> isFirstPage
+                                    && fill.tradeId() >= parameters.getLong("fromId", 0)
+                                    && fill.timeMs() >= parameters.getLong("startTime", 0)
+                                    && fill.timeMs() <= parameters.getLong("endTime", Long.MAX_VALUE))
+                            .map(fill -> formatFill(fill, catalog.getMarket(fill.marketId())))));
+        }
         return listRows(
                 account,
                 parameters,
                 HistoryCall.Listing.createMarketListing(
-                        HistoryQuery.FILLS.withOrderId(parameters.getLong("orderId", 0)),
+                        HistoryQuery.FILLS.withOrderId(orderId),
                         "fromId",
                         500,
                         AccountEvent.Fill::timeMs,
@@ -180,7 +193,11 @@ public final class AccountHistoryEndpoints {
         return Json.createObject()
                 .put("symbol", market.getSymbol())
                 .put("id", fill.tradeId())
-                .put("orderId", fill.orderId())
+                .put(
+                        "orderId",
+                        fill.orderId() != 0
+                                ? fill.orderId()
+                                : new ForcedOrderId(fill.marketId(), fill.tradeId()).encodeId())
                 .put("side", fill.side().name())
                 .put("price", market.formatPrice(fill.priceTicks()))
                 .put("qty", market.formatQuantity(fill.lots()))
@@ -195,15 +212,15 @@ public final class AccountHistoryEndpoints {
                 .put("maker", fill.kind() == FillKind.MAKER);
     }
 
-    /** A forced fill has no order, so each appears as a filled one with the id 0. */
     private static ObjectNode formatForcedFill(AccountEvent.Fill fill, Market market) {
+        OrderState order = ForcedOrderHistory.createOrder(fill, market);
         String price = market.formatPrice(fill.priceTicks());
         String quantity = market.formatQuantity(fill.lots());
         return Json.createObject()
-                .put("orderId", fill.orderId())
+                .put("orderId", order.orderId())
                 .put("symbol", market.getSymbol())
                 .put("status", "FILLED")
-                .put("clientOrderId", OrderFormat.formatForcedOrderId(fill.kind(), fill.tradeId()))
+                .put("clientOrderId", order.clientOrderId())
                 .put("price", price)
                 .put("avgPrice", price)
                 .put("origQty", quantity)

@@ -18,10 +18,13 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** Lists candles of trades, prices and open interest. A period without a stored candle repeats the previous close. */
 public final class CandleEndpoints {
     private static final int PPB_SCALE = 9;
+
+    private record CandleList(List<Candle> candles, HistoryWindow<Candle> window) {}
 
     private final PublicData data;
 
@@ -51,8 +54,9 @@ public final class CandleEndpoints {
         return data.getCatalog()
                 .resolveMarket(call.getText(symbolName))
                 .thenCompose(market -> readCandles(call, market, series, interval, limit)
-                        .thenApplyAsync(candles -> Json.writeArray(
-                                candles.stream().map(candle -> formatKline(candle, market, series, interval)))));
+                        .thenApplyAsync(list -> Json.writeArray(list.candles().stream()
+                                .map(candle -> formatKline(candle, market, series, interval)
+                                        .add(Long.toString(list.window().getCompleteFromMs()))))));
     }
 
     /** Each row has the first sample of its period. */
@@ -62,15 +66,16 @@ public final class CandleEndpoints {
         return data.getCatalog()
                 .resolveMarket(call.getText("symbol"))
                 .thenCompose(market -> readCandles(call, market, CandleSeries.OPEN_INTEREST, interval, limit)
-                        .thenApplyAsync(candles -> Json.writeArray(candles.stream()
-                                .map(candle -> Json.createObject()
+                        .thenApplyAsync(list -> Json.writeArray(list.candles().stream()
+                                .map(candle -> list.window()
+                                        .markRow(Json.createObject())
                                         .put("symbol", market.getSymbol())
                                         .put("sumOpenInterest", market.formatQuantity(candle.openTicks()))
                                         .put("timestamp", candle.startTimeMs())))));
     }
 
     /** The log time is read first, so the archive has every candle that has ended by then. */
-    private CompletableFuture<List<Candle>> readCandles(
+    private CompletableFuture<CandleList> readCandles(
             Parameters call, Market market, CandleSeries series, CandleInterval interval, int limit) {
         boolean isFromStart = call.has("startTime");
         long startTimeMs = call.getLong("startTime", 0);
@@ -79,7 +84,7 @@ public final class CandleEndpoints {
         var window = new HistoryWindow<>(data.getSession(), Candle::startTimeMs, _ -> true, 0, limit, isFromStart);
         return data.getSession()
                 .readStatistics()
-                .thenCompose(exchange -> window.readRows(query.withPeriod(startTimeMs, endTimeMs))
+                .thenCompose(exchange -> window.readRows(query.withPeriod(startTimeMs, endTimeMs), call)
                         .thenCompose(stored -> readPreviousCandle(query, startTimeMs)
                                 .thenApply(previous -> {
                                     long lastMs = Math.max(
@@ -93,7 +98,7 @@ public final class CandleEndpoints {
                                             : lastMs - (limit - 1) * interval.getLengthMs();
                                     List<Candle> known = Stream.concat(previous.stream(), stored.stream())
                                             .toList();
-                                    return fillPeriods(known, firstMs, lastMs, interval, limit);
+                                    return new CandleList(fillPeriods(known, firstMs, lastMs, interval, limit), window);
                                 })));
     }
 
@@ -129,7 +134,8 @@ public final class CandleEndpoints {
         return candles;
     }
 
-    private static JsonNode formatKline(Candle candle, Market market, CandleSeries series, CandleInterval interval) {
+    /** Omits the last element, which Binance does not use. */
+    private static ArrayNode formatKline(Candle candle, Market market, CandleSeries series, CandleInterval interval) {
         LongFunction<String> formatter = series == CandleSeries.PREMIUM
                 ? ppb -> BigDecimal.valueOf(ppb, PPB_SCALE).toPlainString()
                 : market::formatPrice;
@@ -144,7 +150,6 @@ public final class CandleEndpoints {
                 .add(market.formatTurnover(candle.tickLots()))
                 .add(candle.tradeCount())
                 .add(market.formatQuantity(candle.takerBuyLots()))
-                .add(market.formatTurnover(candle.takerBuyTickLots()))
-                .add("0");
+                .add(market.formatTurnover(candle.takerBuyTickLots()));
     }
 }

@@ -40,13 +40,12 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
         checkParameters(parameters);
         int limit = parameters.getLimit(MAX_LIMIT, MAX_LIMIT);
         boolean isSelected = parameters.getLong("status", DEPOSIT_SUCCESS) == DEPOSIT_SUCCESS;
+        HistoryWindow<LedgerEntry> window = createWindow(account, _ -> true, limit);
         return account.limitLists(() -> readEntries(
-                        account,
+                        window,
                         LedgerKind.DEPOSIT,
-                        parameters.getLong("startTime", 0),
+                        parameters,
                         parameters.getLong("endTime", Long.MAX_VALUE),
-                        _ -> true,
-                        limit,
                         _ -> !parameters.has("startTime"))
                 .thenCombine(
                         account.session.getFirstLogin(),
@@ -54,7 +53,8 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
                                 .filter(_ -> isSelected)
                                 .map(entry -> formatEntry(entry, entry.sequence(), accountId)
                                         .put("status", DEPOSIT_SUCCESS)
-                                        .put("insertTime", entry.timeMs())))));
+                                        .put("insertTime", entry.timeMs()))
+                                .map(window::markRow))));
     }
 
     /** A withdrawal's id and status follow from the total after it, so this reads back from the present. */
@@ -62,30 +62,29 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
         checkParameters(parameters);
         int limit = parameters.getLimit(MAX_LIMIT, MAX_LIMIT);
         int readCount = parameters.has("endTime") || parameters.has("status") ? MAX_WITHDRAWAL_COUNT : limit;
-        long startTimeMs = parameters.getLong("startTime", 0);
-        return account.limitLists(() -> account.session
-                .readAccount()
-                .thenCompose(state -> readEntries(
-                                account,
-                                LedgerKind.WITHDRAWAL,
-                                startTimeMs,
-                                Long.MAX_VALUE,
-                                entry -> entry.sequence() <= state.sequence(),
-                                readCount,
-                                entries -> isSufficientAfterGap(entries, parameters, limit))
-                        .thenCompose(entries -> registry.startRead(client -> {
-                            var settlement = new Settlement(
-                                    client.getWallet(state.accountId()).paidTotal(),
-                                    WalletEndpoints.getClaimableTotal(client, state.accountId()));
-                            List<JsonNode> rows = selectWithdrawals(entries, state, settlement, parameters);
-                            if (rows.size() < limit && entries.size() == MAX_WITHDRAWAL_COUNT) {
-                                throw new ApiException(
-                                        ApiException.BAD_PERIOD,
-                                        "Only the latest " + MAX_WITHDRAWAL_COUNT
-                                                + " withdrawals are listed here; use income.");
-                            }
-                            return Json.writeArray(rows.stream().limit(limit));
-                        }))));
+        return account.limitLists(() -> account.session.readAccount().thenCompose(state -> {
+            HistoryWindow<LedgerEntry> window =
+                    createWindow(account, entry -> entry.sequence() <= state.sequence(), readCount);
+            return readEntries(
+                            window,
+                            LedgerKind.WITHDRAWAL,
+                            parameters,
+                            Long.MAX_VALUE,
+                            entries -> isSufficientAfterGap(entries, parameters, limit))
+                    .thenCompose(entries -> registry.startRead(client -> {
+                        var settlement = new Settlement(
+                                client.getWallet(state.accountId()).paidTotal(),
+                                WalletEndpoints.getClaimableTotal(client, state.accountId()));
+                        List<ObjectNode> rows = selectWithdrawals(entries, state, settlement, parameters);
+                        if (rows.size() < limit && entries.size() == MAX_WITHDRAWAL_COUNT) {
+                            throw new ApiException(
+                                    ApiException.BAD_PERIOD,
+                                    "Only the latest " + MAX_WITHDRAWAL_COUNT
+                                            + " withdrawals are listed here; use income.");
+                        }
+                        return Json.writeArray(rows.stream().limit(limit).map(window::markRow));
+                    }));
+        }));
     }
 
     /** Returns whether {@code entries}, the withdrawals since the archive's last gap, answer the call. */
@@ -97,9 +96,9 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
         return parameters.has("startTime") ? rowCount >= limit && !parameters.has("status") : rowCount > 0;
     }
 
-    private List<JsonNode> selectWithdrawals(
+    private List<ObjectNode> selectWithdrawals(
             List<LedgerEntry> entries, AccountState state, Settlement settlement, Parameters parameters) {
-        List<JsonNode> rows = new ArrayList<>();
+        List<ObjectNode> rows = new ArrayList<>();
         long endTimeMs = parameters.getLong("endTime", Long.MAX_VALUE);
         long total = state.withdrawnTotal();
         for (LedgerEntry entry : entries) {
@@ -121,19 +120,20 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
         parameters.getChoice("coin", quoteAsset, Map.of(quoteAsset, true));
     }
 
+    private static HistoryWindow<LedgerEntry> createWindow(
+            WebAccount account, Predicate<LedgerEntry> filter, int limit) {
+        return new HistoryWindow<>(account.session, LedgerEntry::timeMs, filter, 0, limit, /* isFromStart= */ false);
+    }
+
     private static CompletableFuture<List<LedgerEntry>> readEntries(
-            WebAccount account,
+            HistoryWindow<LedgerEntry> window,
             LedgerKind kind,
-            long startTimeMs,
+            Parameters call,
             long endTimeMs,
-            Predicate<LedgerEntry> filter,
-            int limit,
             Predicate<List<LedgerEntry>> isSufficient) {
-        var window =
-                new HistoryWindow<>(account.session, LedgerEntry::timeMs, filter, 0, limit, /* isFromStart= */ false);
         HistoryQuery<LedgerEntry> query =
-                HistoryQuery.LEDGER.withLedgerKinds(Set.of(kind)).withPeriod(startTimeMs, endTimeMs);
-        return window.readCompleteRows(query, isSufficient).thenApply(List::reversed);
+                HistoryQuery.LEDGER.withLedgerKinds(Set.of(kind)).withPeriod(call.getLong("startTime", 0), endTimeMs);
+        return window.readCompleteRows(query, call, isSufficient).thenApply(List::reversed);
     }
 
     private ObjectNode formatEntry(LedgerEntry entry, long id, int accountId) {

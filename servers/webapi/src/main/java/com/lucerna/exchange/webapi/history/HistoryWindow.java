@@ -10,25 +10,27 @@ import com.lucerna.exchange.protocol.HistoryKinds;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Futures;
+import com.lucerna.exchange.webapi.call.Parameters;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads the rows that {@code startTime}, {@code endTime} and {@code limit} select: the first ones if the call names a
- * start, and otherwise the latest. A reply cannot mark a gap, so it never spans one.
+ * start, and otherwise the latest. A list never spans a gap.
  */
 public final class HistoryWindow<T> {
-    private static final Comparator<HistoryPage.Gap> GAP_ORDER = Comparator.comparingLong(HistoryPage.Gap::toTimeMs);
-    /** The shortest retention, less a margin for clocks. A gap that ends later is not that of a retention. */
-    private static final long MIN_EXPIRED_AGE_MS = TimeUnit.HOURS.toMillis(23);
+    private static final Comparator<HistoryPage.Gap> GAP_ORDER =
+            Comparator.comparingLong(HistoryPage.Gap::toTimeMs).thenComparing(gap -> !gap.isExpired());
 
     private static final int MAX_PAGE_COUNT = 16;
     private static final long RATE_LIMIT_DELAY_MS = 100;
@@ -41,6 +43,7 @@ public final class HistoryWindow<T> {
     private final boolean isFromStart;
     private final int maxPageCount;
     private final List<T> rows = new ArrayList<>();
+    private final Queue<T> mergedRows = new ArrayDeque<>();
 
     /** The gaps of all pages, each of which may come from another archive. */
     private final NavigableSet<HistoryPage.Gap> gaps = new TreeSet<>(GAP_ORDER);
@@ -48,6 +51,7 @@ public final class HistoryWindow<T> {
     private String overflowMessage = "The period holds too many other rows; narrow it with startTime and endTime.";
     private int remainingSkipCount;
     private int retryCount;
+    private long completeFromMs;
 
     /** Selects {@code limit} of the rows that pass {@code rowFilter}, after the first {@code skipCount}. */
     HistoryWindow(
@@ -71,12 +75,7 @@ public final class HistoryWindow<T> {
      * {@code filter}. The engine must not know it any more.
      */
     public static CompletableFuture<Optional<OrderState>> findClosedOrder(
-            AsyncSession session,
-            long nowMs,
-            int marketId,
-            long orderId,
-            String clientOrderId,
-            Predicate<OrderState> filter) {
+            AsyncSession session, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
         if (orderId < 0) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -101,14 +100,38 @@ public final class HistoryWindow<T> {
                                     .isPresent()) {
                         return order;
                     }
-                    HistoryPage.Gap gap = window.gaps.getLast();
-                    throw gap.fromTimeMs() == 0 && nowMs - gap.toTimeMs() >= MIN_EXPIRED_AGE_MS
-                            ? new ApiException(
-                                    ApiException.NO_SUCH_ORDER,
-                                    "The order does not exist, or it closed before the archive's start at time="
-                                            + gap.toTimeMs() + ".")
-                            : createGapError(gap);
+                    throw window.createLookupError();
                 });
+    }
+
+    /** Reads the fill of a liquidation or deleveraging. */
+    static CompletableFuture<Optional<AccountEvent.Fill>> findForcedFill(
+            AsyncSession session, int marketId, long tradeId) {
+        var window = new HistoryWindow<>(session, AccountEvent.Fill::timeMs, _ -> true, 0, 1, /* isFromStart= */ true);
+        return window.readPages(ForcedOrderHistory.FILLS.withMarket(marketId).withFirstId(tradeId), 1)
+                .thenApply(rows -> {
+                    Optional<AccountEvent.Fill> fill = rows.stream()
+                            .filter(row -> row.tradeId() == tradeId)
+                            .findFirst();
+                    if (fill.isEmpty() && !window.gaps.isEmpty()) {
+                        throw window.createLookupError();
+                    }
+                    return fill;
+                });
+    }
+
+    /** Returns the error for an order that one of the gaps may hide. */
+    private ApiException createLookupError() {
+        return hasOnlyExpiredGaps()
+                ? new ApiException(
+                        ApiException.NO_SUCH_ORDER,
+                        "The order does not exist, or it closed before the retention's start at time="
+                                + gaps.getLast().toTimeMs() + ".")
+                : createGapError(gaps.getLast());
+    }
+
+    private boolean hasOnlyExpiredGaps() {
+        return gaps.stream().allMatch(HistoryPage.Gap::isExpired);
     }
 
     /** Reads every update of {@code order}, the oldest first, or fails if the archive may lack one. */
@@ -154,19 +177,68 @@ public final class HistoryWindow<T> {
         return order.updateTimeMs() > lastGap.toTimeMs() || (isClosed(order.status()) && requestedId != 0);
     }
 
-    /** Returns the rows, the oldest first. */
-    CompletableFuture<List<T>> readRows(HistoryQuery<T> query) {
-        return readPages((isFromStart ? query : query.withNewestFirst()), 1).thenApply(_ -> selectRows());
+    /** Returns the rows, the oldest first. {@code call} has the period that the client has asked for. */
+    CompletableFuture<List<T>> readRows(HistoryQuery<T> query, Parameters call) {
+        return readUncheckedRows(query).thenApply(_ -> selectRows(call));
+    }
+
+    /** Returns the rows in the window's direction, whatever the gaps. */
+    CompletableFuture<List<T>> readUncheckedRows(HistoryQuery<T> query) {
+        return readPages(isFromStart ? query : query.withNewestFirst(), 1);
     }
 
     /** As {@link #readRows}, but fails if a gap leaves fewer than {@code limit} rows and {@code isSufficient} rejects them. */
-    CompletableFuture<List<T>> readCompleteRows(HistoryQuery<T> query, Predicate<List<T>> isSufficient) {
-        return readRows(query).thenApply(selectedRows -> {
-            if (!gaps.isEmpty() && selectedRows.size() < limit && !isSufficient.test(selectedRows)) {
+    CompletableFuture<List<T>> readCompleteRows(
+            HistoryQuery<T> query, Parameters call, Predicate<List<T>> isSufficient) {
+        return readRows(query, call).thenApply(selectedRows -> {
+            if (!gaps.isEmpty()
+                    && selectedRows.size() < limit
+                    && !isWithinRetention(call)
+                    && !isSufficient.test(selectedRows)) {
                 throw createGapError(gaps.getLast());
             }
             return selectedRows;
         });
+    }
+
+    /** Creates a window with every row of another kind that this one could skip or select. */
+    <U> HistoryWindow<U> createSourceWindow(ToLongFunction<U> sourceTimeGetter, Predicate<U> sourceFilter) {
+        return new HistoryWindow<>(session, sourceTimeGetter, sourceFilter, 0, remainingSkipCount + limit, isFromStart);
+    }
+
+    /** Adds rows, in this window's direction, before it is read. Each follows this window's own rows of its millisecond. */
+    void mergeRows(List<T> sourceRows) {
+        mergedRows.addAll(sourceRows);
+    }
+
+    void mergeGaps(HistoryWindow<?> source) {
+        gaps.addAll(source.gaps);
+    }
+
+    /**
+     * Removes the oldest row if {@code selectedRows} fill this window of the latest rows, and the others of its millisecond unless
+     * that leaves none.
+     */
+    List<T> trimOldestMillisecond(List<T> selectedRows) {
+        if (selectedRows.size() < limit) {
+            return selectedRows;
+        }
+        long oldestMs = timeGetter.applyAsLong(selectedRows.getFirst());
+        List<T> laterRows = selectedRows.stream()
+                .filter(row -> timeGetter.applyAsLong(row) > oldestMs)
+                .toList();
+        completeFromMs = laterRows.size() == limit - 1 ? 0 : oldestMs + 1;
+        return laterRows.isEmpty() ? selectedRows.subList(1, limit) : laterRows;
+    }
+
+    /** Returns the time before which the selected rows are incomplete although the call's limit allows more, or 0. */
+    long getCompleteFromMs() {
+        return completeFromMs;
+    }
+
+    /** Adds {@link #getCompleteFromMs} to a formatted row, unless it is 0. */
+    ObjectNode markRow(ObjectNode row) {
+        return completeFromMs == 0 ? row : row.put("completeFromTime", completeFromMs);
     }
 
     /** Only the first page is sized for the limit, because {@code rowFilter} may drop any number of rows. */
@@ -176,8 +248,13 @@ public final class HistoryWindow<T> {
                 : HistoryKinds.MAX_PAGE_SIZE;
         return readPage(query.withPageSize(pageSize), pageNumber).thenCompose(page -> {
             gaps.addAll(page.gaps());
-            page.rows().stream().filter(rowFilter).forEach(this::addRow);
+            page.rows().stream().filter(rowFilter).forEach(row -> {
+                addMergedRows(
+                        mergedRow -> (timeGetter.applyAsLong(mergedRow) < timeGetter.applyAsLong(row)) == isFromStart);
+                addRow(row);
+            });
             HistoryQuery<T> nextQuery = page.nextQuery();
+            addMergedRows(_ -> nextQuery == null);
             if (nextQuery == null || rows.size() == limit) {
                 return CompletableFuture.completedFuture(rows);
             }
@@ -203,6 +280,12 @@ public final class HistoryWindow<T> {
         });
     }
 
+    private void addMergedRows(Predicate<T> isDue) {
+        while (!mergedRows.isEmpty() && isDue.test(mergedRows.element())) {
+            addRow(mergedRows.remove());
+        }
+    }
+
     private void addRow(T row) {
         if (remainingSkipCount > 0) {
             remainingSkipCount--;
@@ -211,7 +294,7 @@ public final class HistoryWindow<T> {
         }
     }
 
-    private List<T> selectRows() {
+    private List<T> selectRows(Parameters call) {
         if (gaps.isEmpty()) {
             return isFromStart ? rows : rows.reversed();
         }
@@ -219,10 +302,18 @@ public final class HistoryWindow<T> {
         List<T> laterRows = rows.reversed().stream()
                 .filter(row -> timeGetter.applyAsLong(row) > lastGap.toTimeMs())
                 .toList();
-        if (isFromStart || laterRows.isEmpty()) {
+        if (isFromStart || (laterRows.isEmpty() && !isWithinRetention(call))) {
             throw createGapError(lastGap);
         }
+        completeFromMs = laterRows.size() < limit ? lastGap.toTimeMs() + 1 : 0;
         return laterRows;
+    }
+
+    /** A call without a start covers the retention, so expired rows are no error. There must be a gap. */
+    private boolean isWithinRetention(Parameters call) {
+        return !call.has("startTime")
+                && hasOnlyExpiredGaps()
+                && gaps.getLast().toTimeMs() < call.getLong("endTime", Long.MAX_VALUE);
     }
 
     private static ApiException createGapError(HistoryPage.Gap gap) {

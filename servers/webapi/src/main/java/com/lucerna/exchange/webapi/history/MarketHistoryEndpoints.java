@@ -44,7 +44,7 @@ public final class MarketHistoryEndpoints {
 
     /** Omits deleveraging, as the candles do. An archive of an earlier release ignores the query's kinds. */
     private CompletableFuture<JsonNode> listTrades(
-            Parameters parameters, BiFunction<PublicTrade, Market, JsonNode> formatter) {
+            Parameters parameters, BiFunction<PublicTrade, Market, ObjectNode> formatter) {
         return data.getCatalog()
                 .resolveMarket(parameters.getText("symbol"))
                 .thenCompose(_ -> createCall(parameters)

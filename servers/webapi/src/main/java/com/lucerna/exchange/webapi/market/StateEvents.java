@@ -9,7 +9,20 @@ import tools.jackson.databind.node.ObjectNode;
 final class StateEvents {
     /** The event's name for each field of the 24-hour ticker. */
     private static final Map<String, String> MINI_TICKER_FIELDS = Map.of(
-            "lastPrice", "c", "openPrice", "o", "highPrice", "h", "lowPrice", "l", "volume", "v", "quoteVolume", "q");
+            "lastPrice",
+            "c",
+            "openPrice",
+            "o",
+            "highPrice",
+            "h",
+            "lowPrice",
+            "l",
+            "volume",
+            "v",
+            "quoteVolume",
+            "q",
+            "isPartial",
+            "isPartial");
 
     private static final Map<String, String> FURTHER_TICKER_FIELDS = Map.of(
             "priceChange",

@@ -8,13 +8,17 @@ import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.webapi.call.Futures;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -29,9 +33,17 @@ final class Tickers {
     private static final int MAX_CONCURRENT_READS = 8;
 
     private static final long RETRY_DELAY_MS = 1_000;
+    private static final long REPAIR_PERIOD_MS = 5_000;
+
+    /** {@code endMs} is exclusive. */
+    private record Period(long startMs, long endMs) {}
 
     private final Int2ObjectHashMap<TradeStatistics> statistics = new Int2ObjectHashMap<>();
     private final Set<Integer> incompleteMarketIds = new TreeSet<>();
+
+    /** The periods that the feed has missed, and no archive has supplied. */
+    private final NavigableMap<Integer, List<Period>> missingPeriodsByMarketId = new TreeMap<>();
+
     private final AsyncSession session;
     private final MarketCatalog catalog;
 
@@ -64,12 +76,16 @@ final class Tickers {
     Tickers(AsyncSession session, MarketCatalog catalog) {
         this.session = session;
         this.catalog = catalog;
+        session.scheduleTask(REPAIR_PERIOD_MS, () -> repairMarkets(0));
     }
 
     /** Returns nothing while the statistics may lack trades that an archive or the feed's replay has. */
     Optional<TradeStatistics> findStatistics(int marketId) {
         if (!hasArchive) {
-            getStatistics(marketId).limitWindow(contiguousFromMs);
+            getStatistics(marketId)
+                    .limitWindow(
+                            contiguousFromMs,
+                            completeFromMs == 0 ? Long.MAX_VALUE : Math.max(completeFromMs, contiguousFromMs));
         }
         boolean isAwaitingArchive =
                 hasArchive && isBackfilling && (completeFromMs == 0 || incompleteMarketIds.contains(marketId));
@@ -177,24 +193,68 @@ final class Tickers {
         long endMs = logTimeMs / MINUTE_MS * MINUTE_MS;
         if (completeFromMs == 0) {
             completeFromMs = endMs + MINUTE_MS;
-            markets.forEach(market -> incompleteMarketIds.add(market.getId()));
+            var missedPeriod = new Period(missingFromMs, completeFromMs);
+            for (Market market : markets) {
+                incompleteMarketIds.add(market.getId());
+                missingPeriodsByMarketId.merge(
+                        market.getId(),
+                        List.of(missedPeriod),
+                        (earlier, _) -> Stream.concat(
+                                        earlier.stream().filter(period -> period.startMs() < missingFromMs),
+                                        Stream.of(missedPeriod))
+                                .toList());
+            }
         }
         var readChains = new CompletableFuture<?>[MAX_CONCURRENT_READS];
         Arrays.fill(readChains, CompletableFuture.allOf());
         int readCount = 0;
         for (int marketId : List.copyOf(incompleteMarketIds)) {
-            HistoryQuery<Candle> query = HistoryQuery.createCandleQuery(marketId, 1)
-                    .withPeriod(endMs - DAY_MS, Math.max(endMs, completeFromMs) - 1);
             int chainIndex = readCount++ % MAX_CONCURRENT_READS;
-            readChains[chainIndex] = readChains[chainIndex].thenCompose(_ -> readCandles(marketId, query, endMs));
+            readChains[chainIndex] = readChains[chainIndex]
+                    .thenCompose(_ -> readMarket(marketId, endMs))
+                    .thenAccept(isFinal -> {
+                        if (isFinal) {
+                            incompleteMarketIds.remove(marketId);
+                        }
+                    });
         }
         return CompletableFuture.allOf(readChains).thenApply(_ -> completeFromMs - logTimeMs);
     }
 
-    /** A candle from {@code endMs} on is not final, and its overlap with the feed is unknown, so its market stays incomplete. */
-    private CompletableFuture<Boolean> readCandles(int marketId, HistoryQuery<Candle> query, long endMs) {
+    /** Reads the markets with a missing period again, from {@code minMarketId} on. All have the same gaps, so it stops at one that stays partial. */
+    private void repairMarkets(int minMarketId) {
+        Integer marketId = missingPeriodsByMarketId.ceilingKey(minMarketId);
+        CompletableFuture<Boolean> repair = marketId == null || isBackfilling
+                ? CompletableFuture.completedFuture(false)
+                : session.readStatistics()
+                        .thenCompose(exchange -> readMarket(marketId, exchange.timeMs() / MINUTE_MS * MINUTE_MS))
+                        .handle((_, _) -> !missingPeriodsByMarketId.containsKey(marketId));
+        var _ = repair.thenAccept(isRepaired -> session.scheduleTask(
+                isRepaired ? 0 : REPAIR_PERIOD_MS,
+                () -> repairMarkets(isRepaired && marketId != null ? marketId + 1 : 0)));
+    }
+
+    /** Takes a market's candles of the day before {@code endMs}, and returns whether all that the feed has missed were final. */
+    private CompletableFuture<Boolean> readMarket(int marketId, long endMs) {
+        List<Period> missingPeriods = missingPeriodsByMarketId.getOrDefault(marketId, List.of());
+        long missingEndMs = computeEndMs(missingPeriods);
+        List<HistoryPage.Gap> gaps = new ArrayList<>();
+        HistoryQuery<Candle> query = HistoryQuery.createCandleQuery(marketId, 1)
+                .withPeriod(endMs - DAY_MS, Math.max(endMs, missingEndMs) - 1);
+        return readCandles(marketId, query, endMs, gaps).thenApply(isFinal -> {
+            // The feed may have missed another period during the read.
+            if (isFinal && missingPeriods.equals(missingPeriodsByMarketId.get(marketId))) {
+                excludeGaps(marketId, missingPeriods, gaps);
+            }
+            return isFinal;
+        });
+    }
+
+    /** A candle from {@code endMs} on is not final, and its overlap with the feed is unknown. Adds each page's gaps to {@code gaps}. */
+    private CompletableFuture<Boolean> readCandles(
+            int marketId, HistoryQuery<Candle> query, long endMs, List<HistoryPage.Gap> gaps) {
         return query.readPage(session).thenCompose(page -> {
-            page.gaps().forEach(gap -> excludeGap(getStatistics(marketId), gap));
+            gaps.addAll(page.gaps());
             for (Candle candle : page.rows()) {
                 if (candle.startTimeMs() >= endMs) {
                     return CompletableFuture.completedFuture(false);
@@ -202,19 +262,28 @@ final class Tickers {
                 getStatistics(marketId).replaceMinute(candle);
             }
             HistoryQuery<Candle> nextQuery = page.nextQuery();
-            if (nextQuery != null) {
-                return readCandles(marketId, nextQuery, endMs);
-            }
-            incompleteMarketIds.remove(marketId);
-            return CompletableFuture.completedFuture(true);
+            return nextQuery == null
+                    ? CompletableFuture.completedFuture(true)
+                    : readCandles(marketId, nextQuery, endMs, gaps);
         });
     }
 
     /** A ticker never spans a period that both the archive and the feed lack. */
-    private void excludeGap(TradeStatistics market, HistoryPage.Gap gap) {
-        long endMs = Math.min(gap.toTimeMs() + 1, completeFromMs);
-        if (Math.max(gap.fromTimeMs(), missingFromMs) < endMs) {
-            market.limitWindow(endMs);
-        }
+    private void excludeGaps(int marketId, List<Period> missingPeriods, List<HistoryPage.Gap> gaps) {
+        List<Period> remainingPeriods = missingPeriods.stream()
+                .flatMap(period -> gaps.stream()
+                        .map(gap -> new Period(
+                                Math.max(gap.fromTimeMs(), period.startMs()),
+                                Math.min(gap.toTimeMs() + 1, period.endMs()))))
+                .filter(period -> period.startMs() < period.endMs())
+                .distinct()
+                .toList();
+        missingPeriodsByMarketId.compute(marketId, (_, _) -> remainingPeriods.isEmpty() ? null : remainingPeriods);
+        long startMs = computeEndMs(remainingPeriods);
+        getStatistics(marketId).limitWindow(startMs, startMs);
+    }
+
+    private static long computeEndMs(List<Period> periods) {
+        return periods.stream().mapToLong(Period::endMs).max().orElse(0);
     }
 }

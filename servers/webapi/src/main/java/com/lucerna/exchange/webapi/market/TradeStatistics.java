@@ -51,6 +51,8 @@ final class TradeStatistics {
     /** Some trades before this time are unknown, so no earlier bucket counts. */
     private long startMs;
 
+    private long completeFromMs;
+
     /** Ignores a trade that it has seen, because each has two fills and a resumed feed repeats some. */
     void addTrade(long tradeId, long timeMs, long priceTicks, long lots) {
         if (tradeId <= lastTradeId) {
@@ -69,9 +71,10 @@ final class TradeStatistics {
         lastLots = 0;
     }
 
-    /** Starts the window no earlier than {@code timeMs}. */
-    void limitWindow(long timeMs) {
-        startMs = Math.max(startMs, timeMs);
+    /** Starts the window no earlier than {@code windowStartMs}. A window that should start before {@code completeTimeMs} is partial. */
+    void limitWindow(long windowStartMs, long completeTimeMs) {
+        startMs = windowStartMs;
+        completeFromMs = completeTimeMs;
     }
 
     private long getWindowStartMs(long nowMs) {
@@ -118,6 +121,9 @@ final class TradeStatistics {
                 .put("openTime", Objects.requireNonNullElse(buckets.ceilingKey(getWindowStartMs(nowMs)), nowMs))
                 .put("closeTime", nowMs)
                 .put("count", total.tradeCount);
+        if (completeFromMs > nowMs - WINDOW_MS) {
+            ticker.put("isPartial", true);
+        }
         if (openTicks > 0) {
             ticker.put(
                     "priceChangePercent",

@@ -16,6 +16,7 @@ import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.history.ForcedOrderHistory;
 import com.lucerna.exchange.webapi.history.HistoryWindow;
 import com.lucerna.exchange.webapi.history.OrderAmendments;
 import com.lucerna.exchange.webapi.market.Market;
@@ -295,7 +296,14 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> getOrder(WebAccount account, Parameters parameters) {
-        return readOrder(account, parameters).thenApply(this::formatOrder);
+        long orderId = parameters.getLong("orderId", 0);
+        return (orderId < 0
+                        ? catalog.resolveMarket(parameters.getText("symbol"))
+                                .thenCompose(_ ->
+                                        new ForcedOrderHistory(account.session, catalog, parameters).findOrder(orderId))
+                                .thenApply(OrderEndpoints::requireOrder)
+                        : readOrder(account, parameters))
+                .thenApply(this::formatOrder);
     }
 
     public CompletableFuture<JsonNode> listAmendments(WebAccount account, Parameters parameters) {
@@ -390,8 +398,7 @@ public final class OrderEndpoints {
      */
     private static CompletableFuture<Optional<OrderState>> findClosedOrder(
             WebAccount account, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
-        return HistoryWindow.findClosedOrder(
-                        account.session, account.clock.time(), marketId, orderId, clientOrderId, filter)
+        return HistoryWindow.findClosedOrder(account.session, marketId, orderId, clientOrderId, filter)
                 .exceptionallyCompose(failure -> {
                     Optional<OrderState> cached = account.stream
                             .findClosedOrder(orderId, clientOrderId)

@@ -122,7 +122,7 @@ const renderFills = (fills) =>
       fill.side,
       fill.price,
       fill.qty,
-      fill.orderId === 0 ? "liquidation or deleveraging" : `order ${fill.orderId}`,
+      fill.orderId <= 0 ? "liquidation or deleveraging" : `order ${fill.orderId}`,
       fill.realizedPnl,
       fill.commission,
     ]),

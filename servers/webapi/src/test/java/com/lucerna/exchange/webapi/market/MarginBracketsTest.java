@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.MarketState;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,16 @@ final class MarginBracketsTest {
         assertThat(brackets.formatBrackets())
                 .map(bracket -> bracket.get("cum").asDouble())
                 .containsExactly(0.0, 25.0, 275.0);
+    }
+
+    /** CCXT multiplies the notional by this ratio, and ignores {@code cum}. */
+    @Test
+    @ExpectedFailure(bug = "r6-k26-ccxt-differences", message = "margin as CCXT computes it")
+    void ratioOfABracketGivesTheMaintenanceMargin() {
+        assertThat(Math.round(2_000
+                        * brackets.formatBrackets().at("/1/maintMarginRatio").asDouble()))
+                .as("margin as CCXT computes it")
+                .isEqualTo(brackets.computeMaintenanceMargin(2_000 * CASH_UNITS) / CASH_UNITS);
     }
 
     /** 20 lots at 100 have a margin of 75. Long at 40, they lose 1,200 and need 20; short at 300, 4,000 and 325. */

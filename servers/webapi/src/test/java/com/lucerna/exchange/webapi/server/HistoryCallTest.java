@@ -124,8 +124,9 @@ class HistoryCallTest {
                 _ -> readCount.getAndIncrement() == 0 ? incomplete : new Selection(10L, 20L, 30L, 40L, 50L),
                 (rowId, writer) -> encodeFee(rowId, rowId, writer));
 
-        assertThat(getBody(sendRead("v1/income", "")).findValuesAsString("tranId"))
-                .containsExactly("40", "50");
+        JsonNode rows = getBody(sendRead("v1/income", ""));
+        assertThat(rows.findValuesAsString("tranId")).containsExactly("40", "50");
+        assertThat(rows.findValuesAsString("completeFromTime")).containsExactly("36", "36");
     }
 
     @ParameterizedTest
@@ -238,11 +239,26 @@ class HistoryCallTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-record-05-filled-order-does-not-exist", message = "code after two days")
     void reportsAGapForAnOrderThatAnArchiveHasLackedForDays() throws IOException {
         assertThat(readOrderAfterArchiveStart(TimeUnit.DAYS.toMillis(2)))
                 .as("code after two days")
                 .isEqualTo(ApiException.BAD_PERIOD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "v1/order, symbol=M1&origClientOrderId=entry, -2013",
+        "v1/allOrders, symbol=M1, 0",
+        "v1/income, endTime=26, 0",
+        "v1/income, endTime=25, -1127",
+        "v1/income, startTime=1, -1127"
+    })
+    void reportsExpiredRowsOnlyToACallThatAsksForTheirPeriod(String path, String parameters, int expectedCode)
+            throws IOException {
+        var gap = new HistoryPage.Gap(0, 25, /* isExpired= */ true);
+        setArchive(_ -> new Selection(List.of(), List.of(gap), 1), HistoryCallTest::encodeFilledOrder);
+
+        assertThat(sendRead(path, parameters).getCode()).isEqualTo(expectedCode);
     }
 
     /** Returns the error code for an order that an archive without a retention lacks. */
@@ -298,7 +314,6 @@ class HistoryCallTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-user-03-liquidation-missing-from-orders", message = "filled quantities of the orders")
     void listsALiquidationAmongTheOrders() throws IOException {
         setArchive(
                 query -> query.kind() == HistoryKind.FILLS ? new Selection(1L) : new Selection(),
@@ -317,6 +332,86 @@ class HistoryCallTest {
         assertThat(getBody(sendRead("v1/allOrders", "symbol=M1")).findValuesAsString("executedQty"))
                 .as("filled quantities of the orders")
                 .containsExactly("10");
+    }
+
+    /** Each row's id is its time. The forced order of time t has the id -2 * (4,096 t + 1). */
+    @ParameterizedTest
+    @CsvSource({
+        "limit=9, 10 20 30 40 50 60",
+        "limit=3, 40 50 60",
+        "limit=2&page=2, 30 40",
+        "startTime=15&limit=3, 20 30 40",
+        "startTime=1&limit=2&page=3, 50 60",
+        "orderId=11, 20 30 40 50 60",
+        "orderId=51, 60",
+        "orderId=-163842, 20 30 40 50 60",
+        "orderId=-163841, 30 40 50 60",
+        "orderId=-491521, ''"
+    })
+    void mergesForcedOrdersIntoEveryPage(String parameters, String expectedTimes) throws IOException {
+        setArchiveWithLiquidations();
+
+        assertThat(String.join(
+                        " ", getBody(sendRead("v1/allOrders", parameters)).findValuesAsString("time")))
+                .isEqualTo(expectedTimes);
+    }
+
+    @Test
+    void findsAForcedOrderAndItsFillByItsId() throws IOException {
+        setArchiveWithLiquidations();
+        JsonNode order =
+                getBody(sendRead("v1/allOrders", "startTime=20&limit=1")).get(0);
+        long orderId = order.get("orderId").asLong();
+
+        assertThat(getBody(sendRead("v1/order", "symbol=M1&orderId=" + orderId)))
+                .isEqualTo(order);
+        assertThat(sendRead("v1/order", "symbol=M2&orderId=" + orderId).getCode())
+                .isEqualTo(ApiException.NO_SUCH_ORDER);
+        assertThat(getBody(sendRead("v1/userTrades", "orderId=" + orderId)).findValuesAsString("orderId"))
+                .containsExactly(Long.toString(orderId));
+    }
+
+    /** The orders 10, 40 and 50, and the liquidations 20, 30 and 60. */
+    private void setArchiveWithLiquidations() {
+        List<Long> tradeIds = List.of(20L, 30L, 60L);
+        setArchive(
+                query -> new Selection((query.kind() == HistoryKind.FILLS ? tradeIds : List.of(10L, 40L, 50L))
+                        .stream()
+                                .filter(id ->
+                                        id >= Math.max(query.fromId(), query.fromTimeMs()) && id <= query.toTimeMs())
+                                .toArray(Long[]::new)),
+                (rowId, writer) -> tradeIds.contains(rowId)
+                        ? writer.begin(new FillEventEncoder())
+                                .sequence(rowId)
+                                .tradeId(rowId)
+                                .marketId(1)
+                                .kind(FillKind.LIQUIDATION)
+                                .priceTicks(5)
+                                .lots(1)
+                                .timeMs(rowId)
+                        : encodeFilledOrder(1, rowId, rowId, writer));
+    }
+
+    /** Three rows share each millisecond, so a page of 1,000 would end within one. */
+    @Test
+    void endsALongListOfTheLatestRowsAtAWholeMillisecond() throws IOException {
+        setArchive(
+                query -> new Selection(LongStream.rangeClosed(3, 2_501)
+                        .filter(rowId -> rowId / 3 <= query.toTimeMs())
+                        .boxed()
+                        .toArray(Long[]::new)),
+                (rowId, writer) -> encodeFee(rowId, rowId / 3, writer));
+        List<String> rowIds = new ArrayList<>();
+        JsonNode page = getBody(sendRead("v1/income", "limit=1000"));
+        assertThat(page.at("/0/completeFromTime")).isEqualTo(page.at("/0/time"));
+        while (!page.isEmpty()) {
+            assertThat(page.size()).isLessThanOrEqualTo(1_000);
+            rowIds.addAll(page.findValuesAsString("tranId"));
+            page = getBody(sendRead(
+                    "v1/income", "limit=1000&endTime=" + (page.at("/0/time").asLong() - 1)));
+        }
+
+        assertThat(rowIds).hasSize(2_499).doesNotHaveDuplicates();
     }
 
     /** CCXT's {@code paginate} option continues one millisecond before the oldest row of a page. */
@@ -364,7 +459,10 @@ class HistoryCallTest {
                     reply.gapsCount(selection.gaps().size());
             selection
                     .gaps()
-                    .forEach(gap -> gaps.next().fromTimeMs(gap.fromTimeMs()).toTimeMs(gap.toTimeMs()));
+                    .forEach(gap -> gaps.next()
+                            .fromTimeMs(gap.fromTimeMs())
+                            .toTimeMs(gap.toTimeMs())
+                            .isExpired(gap.isExpired() ? Flag.YES : Flag.NO));
             return reply.putRows(rows.getBuffer(), 0, rows.getLength());
         });
     }
@@ -379,8 +477,14 @@ class HistoryCallTest {
     }
 
     private static MessageEncoderFlyweight encodeFilledOrder(long orderId, MessageWriter writer) {
+        return encodeFilledOrder(Math.toIntExact(orderId), orderId, 0, writer);
+    }
+
+    private static MessageEncoderFlyweight encodeFilledOrder(
+            int marketId, long orderId, long timeMs, MessageWriter writer) {
         var orders = new ScriptedOrders();
-        ScriptedOrders.Order order = orders.addOrder(Math.toIntExact(orderId), "entry", 5, 0);
+        ScriptedOrders.Order order = orders.addOrder(marketId, "entry", 5, 0);
+        order.createTimeMs = timeMs;
         order.orderId = orderId;
         order.status = OrderStatus.FILLED;
         var queryWriter = new MessageWriter();

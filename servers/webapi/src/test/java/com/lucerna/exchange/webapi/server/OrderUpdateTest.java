@@ -2,7 +2,6 @@ package com.lucerna.exchange.webapi.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
@@ -127,7 +126,6 @@ class OrderUpdateTest {
 
     /** CCXT's {@code watchOrders} merges the updates that have one order id. */
     @Test
-    @ExpectedFailure(bug = "r6-k26-ccxt-differences", message = "order ids of two liquidations")
     void givesEachLiquidationItsOwnOrderId() throws IOException {
         List<Long> orderIds = new ArrayList<>();
         for (int index = 0; index < 2; index++) {

@@ -43,6 +43,7 @@ final class ScriptedOrders {
         long priceTicks;
         long triggerPriceTicks;
         long filledLots;
+        long createTimeMs;
         long updateTimeMs;
         OrderStatus status;
         int rulesVersion;
@@ -226,6 +227,7 @@ final class ScriptedOrders {
                     .filledNotional(0)
                     .triggerPriceTicks(order.triggerPriceTicks)
                     .expireTimeMs(0)
+                    .createTimeMs(order.createTimeMs)
                     .updateTimeMs(order.updateTimeMs)
                     .requestedLots(0)
                     .reason(order.status == OrderStatus.CANCELLED ? OrderReason.CANCEL_REQUESTED : OrderReason.PLACED)

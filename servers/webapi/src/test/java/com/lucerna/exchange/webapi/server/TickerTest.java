@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CandleRowEncoder;
@@ -85,7 +84,9 @@ class TickerTest {
         reportGap(fixture.nowMs);
         publishFill(1, fixture.nowMs, 3);
 
-        assertThat(waitForVolume(3).get("volume").asInt()).isEqualTo(3);
+        JsonNode ticker = waitForVolume(3);
+        assertThat(ticker.get("volume").asInt()).isEqualTo(3);
+        assertThat(ticker.has("isPartial")).isTrue();
     }
 
     @Test
@@ -190,7 +191,6 @@ class TickerTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k23-ticker-covers-less", message = "volume once the archive is complete")
     void coversTheWholeDayOnceTheArchiveHasFilledItsGap() throws Exception {
         startBackfill(List.of(archiveGap));
         waitForVolume(10);
@@ -200,6 +200,16 @@ class TickerTest {
         assertThat(waitForVolume(10).get("volume").asInt())
                 .as("volume once the archive is complete")
                 .isEqualTo(110);
+    }
+
+    @Test
+    void marksAPartialDayUntilItHasReadTheFilledGap() throws IOException {
+        startBackfill(List.of(archiveGap));
+        assertThat(waitForVolume(10).has("isPartial")).isTrue();
+
+        serveCandles(List.of());
+
+        assertThat(waitForVolume(110).has("isPartial")).isFalse();
     }
 
     private void publishFill(long tradeId, long timeMs, long lots) {

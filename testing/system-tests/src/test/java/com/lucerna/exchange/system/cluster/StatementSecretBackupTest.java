@@ -3,12 +3,21 @@ package com.lucerna.exchange.system.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.lucerna.exchange.archive.index.IndexCheckpoints;
+import com.lucerna.exchange.archive.ArchiveDirectory;
+import com.lucerna.exchange.archive.index.IndexStore;
+import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowBatch;
+import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
@@ -24,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -78,6 +88,11 @@ final class StatementSecretBackupTest {
     void statementNamesTheGapThatHidesItsOpeningCash() throws IOException {
         Path settingsFile = exchange.getDeployment().getSettingsFile();
         String settings = Files.exists(settingsFile) ? Files.readString(settingsFile) : "";
+        Waits.waitUntil(
+                "the archive answers",
+                TestExchange.TIMEOUT,
+                () -> runCommand("statement", "--account", accountId).exitCode() == 0);
+        removeFirstTime();
         restartArchive(settings + "\n[archive]\nretention_days = 1\n");
         Instant now = Instant.now();
         try {
@@ -103,6 +118,24 @@ final class StatementSecretBackupTest {
                     .doesNotContain("CLOSING");
         } finally {
             restartArchive(settings);
+        }
+    }
+
+    /** Stops the archive, and gives its index the progress row of 9953d830, which cannot tell that nothing has expired. */
+    private static void removeFirstTime() throws IOException {
+        exchange.getCluster().stopNodes(List.of(Node.ofArchive(0)));
+        var archive = ArchiveDirectory.locateArchive(exchange.getDeployment(), 0);
+        try (var store = new IndexStore(
+                archive.getIndexDirectory(),
+                new IndexCheckpoints(archive.getIndexCheckpointDirectory(), RulesVersion.CURRENT),
+                0)) {
+            Row progress;
+            try (IndexView view = store.openView()) {
+                progress = view.findRow(new RowKey(Table.PROGRESS, 0, 0, 0, 0)).orElseThrow();
+            }
+            store.writeRows(new RowBatch(List.of(new Row(
+                    progress.key(), progress.number(), new UnsafeBuffer(progress.bytes(), 0, 8 * Long.BYTES)))));
+            store.flushRows();
         }
     }
 
