@@ -10,7 +10,7 @@ const deployment = new Deployment(createTemporaryDirectory());
 const problems = [];
 /** Exceeds the interval in which the page takes two clicks for a double click. */
 const CLICK_INTERVAL_MS = 750;
-let browser, page, pageUrl, keyFileText, maker;
+let browser, page, firstUserPage, pageUrl, keyFileText, maker;
 let lastClickTimeMs = 0;
 
 async function openPage(width) {
@@ -397,6 +397,54 @@ describe("a second user", () => {
     assert.equal(await page.locator("#requests .failed").count(), 6);
     assert.ok((await page.locator("#requests").boundingBox()).height <= 160);
   });
+});
+
+test("leaves a gateway that refuses a call", async () => {
+  firstUserPage = page;
+  page = await openPage(1280);
+  await importKeyText(await createKeyFile());
+  await completeForm("faucet", { amount: 100 });
+  await completeForm("deposit", { amount: 100 });
+  await waitForText(page, "#balances", /Equity 100\.00/);
+  const origins = new Set();
+  let refusingOrigin;
+  await page.route("**/fapi/v1/leverage?*", (route) => {
+    const { origin } = new URL(route.request().url());
+    origins.add(origin);
+    if (origin !== (refusingOrigin ??= origin)) return route.fallback();
+    const json = { code: -1008, msg: "refused: the exchange is unavailable" };
+    return route.fulfill({ status: 503, json, headers: { "access-control-allow-origin": "*" } });
+  });
+  await completeForm("leverage", { leverage: 10 });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.ok(origins.size > 1);
+});
+
+test("shows a paused withdrawal in each tab, and executes it once if the user sends it again", async () => {
+  const otherTab = await page.context().newPage();
+  await otherTab.goto(pageUrl);
+  await waitForText(otherTab, "#balances", /Equity 100\.00/);
+  // The request is 70 s old when it is made, and no attempt arrives.
+  await page.route(/\/v1\/(time|capital\/withdraw\/apply)\?/, (route) => route.abort());
+  await page.evaluate(() => {
+    const getTimeMs = Date.now;
+    Date.now = () => getTimeMs() - 70_000;
+  });
+  await submitForm("withdraw", { amount: 7 });
+  await waitForText(otherTab, "#requests .pending", /Paused.*Withdraw 7/);
+  await page.goto("about:blank");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.goto(pageUrl);
+  await waitForText(page, "#requests .pending", /Paused.*Withdraw 7/);
+
+  await clickButton(page.getByRole("button", { name: "Send again" }));
+
+  await page.locator("#requests .pending").waitFor({ state: "detached" });
+  await waitForText(page, "#transfers", /WITHDRAWAL -7\.000000/);
+  assert.equal(await page.locator("#transfers tr", { hasText: "-7.000000" }).count(), 1);
+  assert.equal(await readText(otherTab, "#requests .failed"), "");
+  await page.context().close();
+  page = firstUserPage;
 });
 
 test("marks stale data while the gateways are frozen, and loses no order when its own then dies", async () => {

@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
@@ -102,7 +103,10 @@ final class OwnerCalls {
             case STALE_NONCE ->
                 throw new ApiException(
                         ApiException.BAD_TIMESTAMP,
-                        "STALE_NONCE: nonce must exceed the last one, and be within 60 s of serverTime.");
+                        // Only the rejection of a request that has not executed is stored, and so repeated.
+                        result.retryFlag() == Flag.YES
+                                ? "STALE_NONCE: this request has expired, and never executes."
+                                : "STALE_NONCE: nonce must exceed the last one, and be within 60 s of serverTime.");
             default -> throw ApiException.fromResultCode(result.code());
         };
     }

@@ -62,7 +62,8 @@ export async function callApi(route, parameters = {}, isSigned = false) {
   }
   if (response.ok) return reply;
   const error = new ApiError(reply.code ?? NO_REPLY, reply.detail ?? reply.msg ?? `HTTP status ${response.status}`);
-  if (error.isUnknown || (error.code === REFUSED && error.message.includes("NO_MAJORITY"))) leaveGateway(index);
+  // All gateways share the archives.
+  if (error.isUnknown || (error.code === REFUSED && !/ARCHIVE|earlier trades/.test(error.message))) leaveGateway(index);
   if (error.code === BAD_TIMESTAMP) await loadGateways().catch(() => {});
   if (error.code === BAD_API_KEY) session.apiKey = undefined;
   throw error;
@@ -86,12 +87,17 @@ export function watchStreams(listStreams, onEvent, onState) {
     const index = originIndex;
     const socket = new WebSocket(`${origins[index].replace("http", "ws")}/ws/${streams.join("/")}`);
     let isSilent = false;
+    let isAnswering = false;
     await new Promise((resolve) => {
-      const timer = setInterval(
-        () => (isSilent || stop.signal.aborted ? socket.dispatchEvent(new Event("close")) : (isSilent = true)),
-        TIMEOUT_MS,
-      );
-      socket.onopen = () => stop.signal.aborted || onState(true);
+      const timer = setInterval(() => {
+        isAnswering &&= !isSilent;
+        if (isSilent || stop.signal.aborted) socket.dispatchEvent(new Event("close"));
+        isSilent = true;
+      }, TIMEOUT_MS);
+      socket.onopen = () => {
+        isAnswering = true;
+        if (!stop.signal.aborted) onState(true);
+      };
       socket.onmessage = ({ data }) => {
         isSilent = false;
         if (!stop.signal.aborted) onEvent(JSON.parse(data));
@@ -100,6 +106,7 @@ export function watchStreams(listStreams, onEvent, onState) {
     });
     socket.onmessage = socket.onclose = null;
     socket.close();
+    if (!isAnswering && !stop.signal.aborted) leaveGateway(index);
   };
   (async () => {
     while (!stop.signal.aborted) {

@@ -1,13 +1,15 @@
 // Requests that change something. Each is stored with its id before it is sent, and is repeated unchanged until its outcome is
 // known, also after a reload. So none is lost or takes effect twice. After a deadline, only the user can have it repeated.
+// One tab sends a request. Every tab shows it, and its buttons change the stored request.
 import { ApiError, callApi, callSigned, getServerTimeMs, session } from "./api.js";
 import { createButton } from "./elements.js";
 import { explainError, showNotice, showReply } from "./notices.js";
 import { signText } from "./owner.js";
 
 /**
- * @typedef {{ label: string, route: string, parameters: import("./api.js").Parameters, isSigned: boolean, isOwnerRequest?: boolean }} Request
- * @typedef {Request & { createTimeMs: number }} StoredRequest
+ * @typedef {{ label: string, route: string, parameters: import("./api.js").Parameters, isSigned: boolean, isOwnerRequest?: boolean, ownerAction?: OwnerAction }} Request
+ * @typedef {{ action: string, exchangeId: string }} OwnerAction
+ * @typedef {Request & { createTimeMs: number, repeatTimeMs?: number }} StoredRequest
  */
 const KEY_PREFIX = "request:";
 const RETRY_DELAY_MS = 500;
@@ -18,11 +20,77 @@ const UNKNOWN_OUTCOME_ADVICE = "An earlier attempt had no answer, so check your 
 /** Under the 10 minutes for which the exchange recognizes a client order id. */
 const MAX_ORDER_RETRY_MS = 9 * 60_000;
 
-/** Dispatches "settled" after each outcome in any tab. Its `detail` is the reply, if this tab got one. */
+/** Dispatches "settled" after each outcome in any tab. Its `detail` is the reply, if there is one. */
 export const requestEvents = new EventTarget();
+/** Carries each outcome from the tab that sends the request to the others. */
+const outcomeChannel = new BroadcastChannel("outcomes");
+/** The requests that this tab sends, and the last failure of those whose outcome is unknown. @type {Map<string, string>} */
+const failuresByKey = new Map();
+/** @type {Map<string, () => void>} */
+const renderersByKey = new Map();
 
 const listStoredKeys = () => Object.keys(localStorage).filter((key) => key.startsWith(KEY_PREFIX));
 export const hasPendingRequest = () => listStoredKeys().length > 0;
+
+/** @param {string} key @returns {StoredRequest | null} */
+const loadRequest = (key) => JSON.parse(localStorage.getItem(key) ?? "null");
+
+/** Changes a request that is still stored, or removes it without `changes`. @param {string} key @param {Partial<StoredRequest>} [changes] */
+function updateRequest(key, changes) {
+  const request = loadRequest(key);
+  if (request && changes) localStorage.setItem(key, JSON.stringify({ ...request, ...changes }));
+  else localStorage.removeItem(key);
+  requestEvents.dispatchEvent(new Event(key));
+  renderersByKey.get(key)?.();
+}
+
+/** A hidden tab's timers are slow, so a change of the request also ends the wait. @param {string} key */
+function waitForRetry(key) {
+  const signal = AbortSignal.timeout(RETRY_DELAY_MS);
+  return new Promise((resolve) => {
+    signal.onabort = resolve;
+    requestEvents.addEventListener(key, resolve, { signal });
+  });
+}
+
+/** @param {StoredRequest} request */
+const isOverdue = ({ createTimeMs, repeatTimeMs = createTimeMs }) => getServerTimeMs() > repeatTimeMs + RETRY_PERIOD_MS;
+
+/** Shows a notice for as long as the request is stored. @param {string} key */
+function showPendingRequest(key) {
+  if (renderersByKey.has(key)) return;
+  const notice = showNotice("", "pending");
+  const repeatButton = createButton("Send again", () => updateRequest(key, { repeatTimeMs: getServerTimeMs() }));
+  const discardButton = createButton("Discard", () => updateRequest(key));
+  notice.append(repeatButton, discardButton);
+  const renderNotice = () => {
+    const request = loadRequest(key);
+    if (!request) {
+      clearInterval(timer);
+      renderersByKey.delete(key);
+      return notice.remove();
+    }
+    const failure = failuresByKey.get(key);
+    const text = isOverdue(request)
+      ? `Paused, outcome not known: ${request.label}, of ${new Date(request.createTimeMs).toLocaleString()}. If you send it again, it executes at most once.`
+      : failure === ""
+        ? `Pending: ${request.label}`
+        : `Pending, outcome not yet known: ${request.label} (${failure ?? "another tab sends it"})`;
+    if (notice.children[0].textContent !== text) notice.children[0].textContent = text;
+    repeatButton.hidden = !isOverdue(request);
+    discardButton.hidden = failure === "" && !isOverdue(request);
+  };
+  const timer = setInterval(renderNotice, RETRY_DELAY_MS);
+  renderersByKey.set(key, renderNotice);
+  renderNotice();
+}
+
+/** @param {{ label: string, reply?: any, failure?: string, isUnknown: boolean }} outcome */
+function showOutcome({ label, reply, failure, isUnknown }) {
+  if (failure === undefined) showReply(label, reply, isUnknown);
+  else showNotice(`${label}: ${failure} ${isUnknown ? UNKNOWN_OUTCOME_ADVICE : ""}`, "failed");
+  requestEvents.dispatchEvent(new CustomEvent("settled", { detail: reply }));
+}
 
 /** Keeps the lock after `action`, because other pages see the removal of a request later. @param {string} key @param {() => any} action @returns {Promise<any>} */
 function runWithLock(key, action) {
@@ -41,77 +109,79 @@ export function sendRequest(request) {
   const stored = { ...request, createTimeMs: getServerTimeMs() };
   return runWithLock(key, () => {
     localStorage.setItem(key, JSON.stringify(stored));
-    return settleRequest(key, stored, false);
+    return settleRequest(key, request.label, false);
   });
 }
 
 /** Takes over the requests of pages that are closed, now or later. A page holds the lock of each request that it still repeats. */
 export function resumeRequests() {
-  const resumeRequest = (/** @type {string} */ key) =>
+  const resumeRequest = (/** @type {string} */ key) => {
+    showPendingRequest(key);
     runWithLock(key, () => {
-      const text = localStorage.getItem(key);
-      return text && settleRequest(key, JSON.parse(text), true);
+      const request = loadRequest(key);
+      return request && settleRequest(key, request.label, true);
     });
+  };
   listStoredKeys().forEach(resumeRequest);
-  addEventListener("storage", ({ key, newValue }) => {
+  outcomeChannel.onmessage = ({ data }) => showOutcome(data);
+  addEventListener("storage", ({ key, oldValue, newValue }) => {
     if (!key?.startsWith(KEY_PREFIX)) return;
-    if (newValue) resumeRequest(key);
-    else requestEvents.dispatchEvent(new CustomEvent("settled"));
+    if (!oldValue) resumeRequest(key);
+    requestEvents.dispatchEvent(new Event(key));
+    renderersByKey.get(key)?.();
+    if (!newValue) requestEvents.dispatchEvent(new CustomEvent("settled"));
   });
 }
 
-/** @param {string} key @param {StoredRequest} request @param {boolean} isUnknown whether an earlier attempt may take effect */
-async function settleRequest(key, request, isUnknown) {
-  const { label, createTimeMs } = request;
-  const notice = showNotice(`Pending: ${label}`, "pending");
-  const setText = (/** @type {string} */ text) => notice.children[0].replaceChildren(text);
-  let deadlineMs = createTimeMs + RETRY_PERIOD_MS;
-  let isDiscarded = false;
-  let endQuestion = () => {};
-  const repeatButton = createButton("Send again", () => endQuestion());
-  const discardButton = createButton("Discard", () => {
-    isDiscarded = discardButton.disabled = true;
-    localStorage.removeItem(key);
-    endQuestion();
-  });
-  repeatButton.hidden = true;
-  notice.append(repeatButton, discardButton);
-  let reply;
-  try {
-    for (; ; await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS))) {
-      discardButton.hidden = !isUnknown;
-      if (isUnknown && !isDiscarded && getServerTimeMs() > deadlineMs) {
-        setText(
-          `Paused, outcome not known: ${label}, of ${new Date(createTimeMs).toLocaleString()}. If you send it again, it executes at most once.`,
-        );
-        repeatButton.hidden = false;
-        await new Promise((resolve) => (endQuestion = () => resolve(undefined)));
-        repeatButton.hidden = true;
-        setText(`Pending: ${label}`);
-        deadlineMs = getServerTimeMs() + RETRY_PERIOD_MS;
+/** @param {string} key @param {string} label @param {boolean} isUnknown whether an earlier attempt may take effect */
+async function settleRequest(key, label, isUnknown) {
+  failuresByKey.set(key, isUnknown ? "resumed" : "");
+  showPendingRequest(key);
+  /** @type {{ reply?: any, failure?: string }} */
+  let outcome = { failure: "no longer sent." };
+  for (let request; (request = loadRequest(key)); await waitForRetry(key)) {
+    if (isUnknown && isOverdue(request)) continue;
+    try {
+      outcome = { reply: await sendRenewing(key, request) };
+      break;
+    } catch (error) {
+      const failure = /** @type {ApiError} */ (error);
+      isUnknown ||= failure.isUnknown;
+      if (!failure.isUnknown && !(isUnknown && failure.isRefusal)) {
+        outcome = { failure: explainError(failure.message) };
+        break;
       }
-      if (isDiscarded) {
-        showNotice(`${label}: no longer sent. ${UNKNOWN_OUTCOME_ADVICE}`, "failed");
-        return undefined;
-      }
-      try {
-        reply = await sendAttempt(request);
-        showReply(label, reply, isUnknown);
-        return reply;
-      } catch (error) {
-        const failure = /** @type {ApiError} */ (error);
-        isUnknown ||= failure.isUnknown;
-        if (!failure.isUnknown && !(isUnknown && failure.isRefusal)) {
-          showNotice(`${label}: ${explainError(failure.message)} ${isUnknown ? UNKNOWN_OUTCOME_ADVICE : ""}`, "failed");
-          return undefined;
-        }
-        setText(`Pending, outcome not yet known: ${label} (${failure.message})`);
-      }
+      failuresByKey.set(key, failure.message);
+      renderersByKey.get(key)?.();
     }
-  } finally {
-    notice.remove();
-    localStorage.removeItem(key);
-    requestEvents.dispatchEvent(new CustomEvent("settled", { detail: reply }));
+  }
+  failuresByKey.delete(key);
+  updateRequest(key);
+  showOutcome({ label, ...outcome, isUnknown });
+  // Only such a request can have lost the tab in which the user entered it.
+  if (isUnknown) outcomeChannel.postMessage({ label, ...outcome, isUnknown });
+  return outcome.reply;
+}
+
+/**
+ * The nonce of a paused request has expired. If the user sends that again, it gets a new one, but only once the exchange has
+ * said that the old one never executes. It says so from the second rejection on.
+ * @param {string} key @param {StoredRequest} request
+ */
+async function sendRenewing(key, request) {
+  try {
+    return await sendAttempt(request);
+  } catch (error) {
+    const { ownerAction, repeatTimeMs } = request;
+    if (!ownerAction || !repeatTimeMs || !(/** @type {ApiError} */ (error).message.includes("STALE_NONCE")))
+      throw error;
+    return sendAttempt(request).catch(async (secondError) => {
+      if (!secondError.message.includes("never executes")) throw secondError;
+      const { parameters } = await signRequest(request, ownerAction.action, ownerAction.exchangeId);
+      updateRequest(key, { parameters });
+      if (!loadRequest(key)) throw secondError;
+      return sendAttempt({ ...request, parameters });
+    });
   }
 }
 
@@ -161,6 +231,10 @@ export function sendOwnerRequest(request, action, exchangeId) {
     if (!lock || listStoredKeys().some((key) => JSON.parse(localStorage[key]).isOwnerRequest)) {
       throw new Error("Wait until the pending withdrawal or change of keys has an outcome.");
     }
-    return sendRequest({ ...(await signRequest(request, action, exchangeId)), isOwnerRequest: true });
+    return sendRequest({
+      ...(await signRequest(request, action, exchangeId)),
+      isOwnerRequest: true,
+      ownerAction: { action, exchangeId },
+    });
   });
 }
