@@ -89,4 +89,17 @@ public record OwnerRequest(
         commands.getList().append(request.buffer(), offset, length);
         return commands;
     }
+
+    /** Parses the public key of a new key. Zeros select a key with a secret, as in the signed text, and give null. */
+    public static @Nullable VerifyingKey parseNewPublicKey(String hex) {
+        VerifyingKey key = VerifyingKey.fromString(hex);
+        if (hex.matches("0+")) {
+            return null;
+        }
+        if (key.hasSmallOrder()) {
+            throw new IllegalArgumentException(
+                    "publicKey=" + hex + " has a small order, so no private key can sign for it");
+        }
+        return key;
+    }
 }

@@ -83,7 +83,7 @@ public final class ApiKeyCommand implements Subcommand {
         @Override
         int runOwnerCommand(ExchangeClient client, OwnerState owner) {
             int accountId = resolveAccount(owner, account);
-            VerifyingKey publicKey = publicKeyText == null ? null : VerifyingKey.fromString(publicKeyText);
+            VerifyingKey publicKey = publicKeyText == null ? null : OwnerRequest.parseNewPublicKey(publicKeyText);
             if (publicKey != null && !Limits.isOwnerKeyId(getKeyId())) {
                 throw new UserInputException("--public-key needs the --private-key of an owner key");
             }

@@ -98,7 +98,8 @@ public final class OrderCommand implements Subcommand {
 
         @Override
         int runCommand(ExchangeClient client) {
-            int marketId = MarketDirectory.read(client).getMarketFilter(symbol);
+            // The account's programs may have used up its reads.
+            int marketId = symbol == null ? 0 : MarketDirectory.read(client).getMarketFilter(symbol);
             CommandResult result = client.execute(
                     sparesStops
                             ? new Commands().cancelAllOrdersSparingStops(marketId, SideFilter.BOTH)

@@ -16,9 +16,17 @@ public final class InputBudget {
     private long bytesPerSecond = BYTES_PER_REQUEST * MIN_REQUESTS_PER_SECOND;
     private long lastChargeNs;
     private long debtNs;
+    private boolean hasPaused;
 
     public synchronized void setRateLimit(int requestsPerSecond) {
         bytesPerSecond = BYTES_PER_REQUEST * Math.max(MIN_REQUESTS_PER_SECOND, requestsPerSecond);
+    }
+
+    /** Returns whether a connection has had to pause since the last call. */
+    public synchronized boolean takePauseFlag() {
+        boolean result = hasPaused;
+        hasPaused = false;
+        return result;
     }
 
     /** Returns how long the connection that sent the bytes must pause. Successive pauses end one after another. */
@@ -27,6 +35,7 @@ public final class InputBudget {
                 - Math.clamp(nowNs - lastChargeNs, 0, debtNs)
                 + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
         lastChargeNs = nowNs;
+        hasPaused |= debtNs > MAX_BURST_NS;
         return Math.max(0, debtNs - MAX_BURST_NS);
     }
 }

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.protocol.ApiKey;
@@ -47,8 +48,10 @@ public final class KeyEndpoints {
     public static CompletableFuture<JsonNode> createKey(
             WebAccount account, Ticket ticket, Parameters parameters, IntFunction<ApiKey> keyDeriver) {
         parameters.checkNames(Set.of("accountId", "scopes", "publicKey", "nonce", "ownerSignature"));
-        VerifyingKey publicKey =
-                parameters.has("publicKey") ? RegistryCalls.getPublicKey(parameters, "publicKey") : null;
+        VerifyingKey publicKey = parameters.has("publicKey")
+                ? OwnerRequest.parseNewPublicKey(
+                        RegistryCalls.getPublicKey(parameters, "publicKey").toString())
+                : null;
         Set<Scope> scopes = parameters.getChoice(
                 "scopes",
                 "",
@@ -65,6 +68,13 @@ public final class KeyEndpoints {
                 .thenCompose(result -> account.session
                         .readCreatedKey((int) result.value())
                         .handle((_, failure) -> {
+                            if (failure != null
+                                    && (failure.getCause() == null ? failure : failure.getCause())
+                                            instanceof ExchangeException.QueryRejected) {
+                                throw new ApiException(
+                                        ApiException.BAD_PARAMETER,
+                                        "keyId=" + result.value() + " was created, and has been revoked since.");
+                            }
                             if (failure != null) {
                                 throw new ApiException(
                                         ApiException.OUTCOME_UNKNOWN,

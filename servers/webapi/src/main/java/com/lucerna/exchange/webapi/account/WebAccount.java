@@ -72,7 +72,7 @@ public final class WebAccount {
         this.session = feed.session;
         this.matchingCommands = new MatchingCommands(session, timeouts, rules);
         this.rules = rules;
-        this.legacyRegisters = new LoginRegisters(network, options, timeouts, clock);
+        this.legacyRegisters = new LoginRegisters(network, options, timeouts, clock, this::setRateLimit);
         this.listenKeyLease =
                 new ListenKeyLease(session, timeouts, rules, legacyRegisters, stream.getSubscribers(), clock);
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
@@ -82,13 +82,23 @@ public final class WebAccount {
         listenKeyLease.advanceGeneration(generation);
     }
 
-    /** Under present rules this sends nothing unless the listen key's last known expiry has passed. */
+    private void setRateLimit(int requestsPerSecond) {
+        FeedGroups.Group group = feed.findGroup();
+        if (group != null) {
+            group.budgets.setRateLimit(requestsPerSecond);
+        }
+    }
+
+    /** Under present rules this sends nothing unless the listen key's last known expiry has passed, or the owner's input has paused. */
     private void refreshState() {
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
         recentCancels.removeExpiredEntries();
         var _ = rules.getVersion().thenAccept(version -> {
             boolean isLegacy = version <= LoginRegisters.MAX_RULES_VERSION;
-            if (isLegacy) {
+            FeedGroups.Group group = feed.findGroup();
+            if (isLegacy
+                    || (group != null
+                            && group.budgets.getInputBudget(feed.getScopes()).takePauseFlag())) {
                 legacyRegisters.refreshRateLimit();
             }
             listenKeyLease.checkStreams(/* mayMissDeletion= */ isLegacy);

@@ -14,21 +14,27 @@ import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 
 /**
  * Logs an API key in on a slot and disconnects at once. A session keeps the highest connection number that it has seen,
  * and a refusal reports it, so a slot is a replicated register whose value only rises.
  */
-record LoginProbe(Network network, SessionOptions options, CallTimeouts timeouts) {
+record LoginProbe(Network network, SessionOptions options, CallTimeouts timeouts, IntConsumer rateLimitListener) {
     /** Raises the slot's connection number to at least {@code connectionNumber}, and returns it. */
     CompletableFuture<Long> logIn(int slot, long connectionNumber) {
-        var attempt = new Attempt(options.withSlot(slot), connectionNumber, new CompletableFuture<>());
+        var attempt =
+                new Attempt(options.withSlot(slot), connectionNumber, rateLimitListener, new CompletableFuture<>());
         Link link = network.connect(options.gateways().getFirst(), LinkKind.CLIENT, attempt);
         return timeouts.limitWait(attempt.result()).whenComplete((_, _) -> link.close());
     }
 
-    private record Attempt(SessionOptions options, long connectionNumber, CompletableFuture<Long> result)
+    private record Attempt(
+            SessionOptions options,
+            long connectionNumber,
+            IntConsumer rateLimitListener,
+            CompletableFuture<Long> result)
             implements LinkListener {
         @Override
         public void onOpen(Link link) {
@@ -62,7 +68,10 @@ record LoginProbe(Network network, SessionOptions options, CallTimeouts timeouts
 
         private void handleReply(LoginReplyDecoder reply) {
             switch (reply.status()) {
-                case ACCEPTED -> result.complete(connectionNumber);
+                case ACCEPTED -> {
+                    rateLimitListener.accept(reply.requestsPerSecond());
+                    result.complete(connectionNumber);
+                }
                 case STALE_CONNECTION -> result.complete(reply.connectionNumber());
                 case UNAVAILABLE -> failAttempt(ApiException.REFUSED, "UNAVAILABLE");
                 default -> failAttempt(ApiException.BAD_API_KEY, reply.status().name());

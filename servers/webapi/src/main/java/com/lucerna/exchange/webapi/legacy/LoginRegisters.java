@@ -12,6 +12,7 @@ import com.lucerna.exchange.webapi.session.CallTimeouts;
 import com.lucerna.exchange.webapi.session.ListenKeyState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.agrona.concurrent.EpochClock;
 
 /**
@@ -26,12 +27,17 @@ public final class LoginRegisters {
     private final LoginProbe probe;
     private final EpochClock clock;
 
-    public LoginRegisters(Network network, SessionOptions options, CallTimeouts timeouts, EpochClock clock) {
-        probe = new LoginProbe(network, options, timeouts);
+    public LoginRegisters(
+            Network network,
+            SessionOptions options,
+            CallTimeouts timeouts,
+            EpochClock clock,
+            IntConsumer rateLimitListener) {
+        probe = new LoginProbe(network, options, timeouts, rateLimitListener);
         this.clock = clock;
     }
 
-    /** A gateway applies the account's rate limit at each accepted login. */
+    /** A gateway applies the account's rate limit at each accepted login, and reports it in the reply. */
     public void refreshRateLimit() {
         long connectionNumber = TimeUnit.MILLISECONDS.toMicros(clock.time());
         // A gateway whose clock is ahead may have used a higher number.

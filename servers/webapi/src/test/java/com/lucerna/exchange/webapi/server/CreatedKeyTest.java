@@ -9,6 +9,9 @@ import com.lucerna.exchange.protocol.sbe.KeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.KeyReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.PublicKeyReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.webapi.call.ApiException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.junit.jupiter.api.AutoClose;
@@ -36,8 +39,45 @@ class CreatedKeyTest {
                 .isEqualTo(200);
     }
 
-    /** Returns the call's status. A shard derives a created key from the master secret of its creator's login. */
+    @Test
+    void returnsTheSecretForAPublicKeyOfZerosAndRefusesAnotherOfSmallOrder() throws Exception {
+        TestConnection connection = connectOwner(WebFixture.MASTER_SECRET);
+
+        assertThat(createKey(connection, "0".repeat(64)).body().has("secret")).isTrue();
+        assertThat(createKey(connection, "01" + "0".repeat(62)).getCode()).isEqualTo(ApiException.BAD_PARAMETER);
+    }
+
+    @Test
+    void reportsNoUnknownOutcomeForARepeatAfterTheRevocation() throws Exception {
+        TestConnection connection = connectOwner(WebFixture.MASTER_SECRET);
+        fixture.reads.handlersByTemplateId.put(
+                KeyQueryDecoder.TEMPLATE_ID,
+                (_, _, writer) -> writer.begin(new QueryErrorEncoder()).code(ResultCode.UNKNOWN_KEY));
+
+        assertThat(createKey(connection, "").body().path("msg").asString("")).contains("revoked");
+    }
+
     private int callWithCreatedKey(byte[] loginMasterSecret) throws Exception {
+        TestConnection connection = connectOwner(loginMasterSecret);
+        var response = createKey(connection, "");
+        assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
+
+        return logInKey(
+                connection,
+                new ApiKey(
+                        ScriptedOrders.CREATED_KEY_ID,
+                        response.body().get("secret").asString()));
+    }
+
+    private TestConnection.Response createKey(TestConnection connection, String publicKey) throws Exception {
+        String parameters =
+                "accountId=2&scopes=read&nonce=1&publicKey=" + publicKey + "&ownerSignature=" + "A".repeat(86);
+        return connection.call(
+                fixture.signRequest(OWNER_KEY, "POST", "v1/keys", parameters).replace("/fapi/", "/lucerna/"));
+    }
+
+    /** A shard derives a created key from the master secret of its creator's login. */
+    private TestConnection connectOwner(byte[] loginMasterSecret) throws Exception {
         int keyId = ScriptedOrders.CREATED_KEY_ID;
         byte[] secret =
                 HexFormat.of().parseHex(ApiKey.derive(loginMasterSecret, keyId).secret());
@@ -53,14 +93,7 @@ class CreatedKeyTest {
                         .putExchangeId(exchangeId, 0, exchangeId.length));
         TestConnection connection = fixture.connect();
         assertThat(logInKey(connection, OWNER_KEY)).isEqualTo(200);
-
-        String parameters = "accountId=2&scopes=read&nonce=1&ownerSignature=" + "A".repeat(86);
-        var response = connection.call(
-                fixture.signRequest(OWNER_KEY, "POST", "v1/keys", parameters).replace("/fapi/", "/lucerna/"));
-
-        assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
-        return logInKey(
-                connection, new ApiKey(keyId, response.body().get("secret").asString()));
+        return connection;
     }
 
     /** Returns the first status that is not a refusal. On a slow machine a login takes longer than a call waits. */

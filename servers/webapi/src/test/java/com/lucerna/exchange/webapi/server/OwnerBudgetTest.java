@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** An owner gains no sessions, connections or copies of events by creating keys. A key's account is its id divided by 100. */
 class OwnerBudgetTest {
@@ -47,6 +48,29 @@ class OwnerBudgetTest {
             logIn(connection, 200 + count % MAX_SESSIONS);
         }
         assertThat(countSubscriptions()).isOne();
+    }
+
+    /** Only the reply to a login has the owner's rate limit. */
+    @Test
+    @Timeout(120)
+    void anOwnerWhoseInputPausesLogsInAgainForItsRateLimit() throws Exception {
+        fixture.shard.orders.rulesVersion = 5;
+        logIn(connection, 200);
+        int callCount = 20;
+        String requests = fixture.signRequest(
+                        ApiKey.derive(WebFixture.MASTER_SECRET, 200),
+                        "GET",
+                        "v1/accountConfig",
+                        "padding=" + "a".repeat(50_000))
+                .repeat(callCount);
+
+        while (fixture.shard.connectionNumbersBySlot.isEmpty()
+                && !Thread.currentThread().isInterrupted()) {
+            connection.sendRequests(requests);
+            connection.readStatuses(callCount);
+        }
+
+        assertThat(fixture.shard.connectionNumbersBySlot).hasSize(1);
     }
 
     @Test
