@@ -204,18 +204,31 @@ public final class AsyncSession {
         return read(Queries.encodeExchangeQuery(), ExchangeStatistics::decode);
     }
 
-    /**
-     * Keeps a market's book from its full feed, and calls {@code onUpdate} after each change while it is complete. An
-     * unknown market is reported to the listener as a rejected subscription. Several callbacks and a subscription can share a market.
-     */
+    /** As the other overload, and logs a failure. */
     public Subscription watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
+        return watchBook(
+                marketId,
+                onUpdate,
+                () -> System.getLogger(AsyncSession.class.getName())
+                        .log(
+                                System.Logger.Level.ERROR,
+                                "the book of marketId=" + marketId + " has failed, and gets no more updates"));
+    }
+
+    /**
+     * Keeps a market's book from its full feed, and calls {@code onUpdate} after each change while it is complete. Several callbacks
+     * and a subscription can share a market.
+     *
+     * @param onFailure runs once if the updates end because the market is unknown, or this session or its market data session has failed
+     */
+    public Subscription watchBook(int marketId, Consumer<OrderBookReplica> onUpdate, Runnable onFailure) {
         BookSynchronizer book = books.get(marketId);
         if (book == null) {
             book = new BookSynchronizer(this, group, marketId, () -> books.remove(marketId));
             books.put(marketId, book);
             book.restartSnapshot();
         }
-        return book.addUpdateHandler(onUpdate);
+        return book.addWatcher(onUpdate, onFailure);
     }
 
     /**
@@ -312,6 +325,7 @@ public final class AsyncSession {
         @Override
         public void onFailure(String reason) {
             failPending(reason);
+            List.copyOf(books.values()).forEach(BookSynchronizer::failBook);
             observer.onFailure(reason);
         }
 

@@ -39,11 +39,13 @@ final class BookSynchronizer implements StreamListener {
         }
     }
 
+    private record Watcher(Consumer<OrderBookReplica> updateHandler, Runnable failureHandler) {}
+
     private final AsyncSession session;
     private final SessionGroup group;
     private final Runnable onClose;
     private final int marketId;
-    private final List<Consumer<OrderBookReplica>> updateHandlers = new CopyOnWriteArrayList<>();
+    private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
     private final Subscription subscription;
     private Attempt attempt;
 
@@ -57,22 +59,29 @@ final class BookSynchronizer implements StreamListener {
         subscription = session.getSession().addStreamListener(FeedKind.MARKET, marketId, this);
     }
 
-    Subscription addUpdateHandler(Consumer<OrderBookReplica> onUpdate) {
-        Consumer<OrderBookReplica> handler = book -> callListener(() -> onUpdate.accept(book));
-        updateHandlers.add(handler);
+    Subscription addWatcher(Consumer<OrderBookReplica> onUpdate, Runnable onFailure) {
+        var watcher = new Watcher(book -> callListener(() -> onUpdate.accept(book)), onFailure);
+        watchers.add(watcher);
         if (isComplete()) {
-            handler.accept(attempt.book);
+            watcher.updateHandler().accept(attempt.book);
         }
         return () -> {
-            if (updateHandlers.remove(handler) && updateHandlers.isEmpty()) {
+            if (watchers.remove(watcher) && watchers.isEmpty()) {
                 closeBook();
             }
         };
     }
 
+    /** A failure handler may watch the book again, so the book is closed first. */
+    void failBook() {
+        List<Watcher> failedWatchers = List.copyOf(watchers);
+        closeBook();
+        failedWatchers.forEach(watcher -> callListener(watcher.failureHandler()));
+    }
+
     private void closeBook() {
         abandonSnapshot();
-        updateHandlers.clear();
+        watchers.clear();
         onClose.run();
         subscription.close();
     }
@@ -85,7 +94,7 @@ final class BookSynchronizer implements StreamListener {
     @Override
     public void onSubscription(FeedKind feed, int streamMarketId, boolean isAccepted) {
         if (!isAccepted) {
-            closeBook();
+            failBook();
         }
     }
 
@@ -212,10 +221,10 @@ final class BookSynchronizer implements StreamListener {
     }
 
     private void reportIfComplete() {
-        for (Consumer<OrderBookReplica> handler : updateHandlers) {
+        for (Watcher watcher : watchers) {
             // An earlier handler may have closed this one.
-            if (isComplete() && updateHandlers.contains(handler)) {
-                handler.accept(attempt.book);
+            if (isComplete() && watchers.contains(watcher)) {
+                watcher.updateHandler().accept(attempt.book);
             }
         }
     }

@@ -285,9 +285,15 @@ public final class ExchangeClient implements AutoCloseable {
         return makeThreadSafe(call(async -> async.startSubscription(feed, marketId, timeout.toMillis())));
     }
 
-    /** See {@link AsyncSession#watchBook}. */
+    /** See {@link AsyncSession#watchBook(int, Consumer)}. */
     public Subscription watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
         return makeThreadSafe(call(async -> CompletableFuture.completedFuture(async.watchBook(marketId, onUpdate))));
+    }
+
+    /** See {@link AsyncSession#watchBook(int, Consumer, Runnable)}. */
+    public Subscription watchBook(int marketId, Consumer<OrderBookReplica> onUpdate, Runnable onFailure) {
+        return makeThreadSafe(
+                call(async -> CompletableFuture.completedFuture(async.watchBook(marketId, onUpdate, onFailure))));
     }
 
     private Subscription makeThreadSafe(Subscription subscription) {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.client.connection.ConnectionOptions;
+import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.protocol.ApiKey;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -31,6 +32,7 @@ public record SessionOptions(
         if (gateways.isEmpty()) {
             throw new IllegalArgumentException("gateways is empty");
         }
+        ConfigChecks.checkRange("slot", slot, 0, 0xFFFF);
         gateways = List.copyOf(gateways);
     }
 

@@ -73,6 +73,26 @@ final class LogoutOutcomeTest {
     }
 
     @Test
+    void returnsToItsGatewayAfterALoginThatSupersedesItAndFails() {
+        var moving = new SessionFixture("a", "b", "c");
+        moving.orderLink.deliver(new RebalanceEncoder(), _ -> {});
+        moving.advanceTime(1);
+        ScriptedLink candidate = moving.network.links.getLast();
+        candidate.deliver(new HelloEncoder(), _ -> {});
+
+        moving.orderLink.deliver(
+                new ClosingEncoder(),
+                closing -> closing.reason(CloseReason.SUPERSEDED).message(""));
+        candidate.deliver(
+                new ClosingEncoder(),
+                closing -> closing.reason(CloseReason.SESSION_LOST).message("the gateway is full"));
+        moving.advanceTime(1);
+
+        assertThat(moving.network.links).hasSize(3);
+        assertThat(moving.network.links.getLast().address).isEqualTo(moving.orderLink.address);
+    }
+
+    @Test
     void reportsNothingForACloseAfterAConfirmedLogout() {
         fixture.session.getSession().logOut();
         fixture.advanceTime(1);

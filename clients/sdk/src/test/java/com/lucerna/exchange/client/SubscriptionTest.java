@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.client.stream.StreamListener;
 import com.lucerna.exchange.client.stream.Subscription;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
@@ -21,9 +22,11 @@ import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,17 +203,42 @@ final class SubscriptionTest {
     @Test
     void reportsAWatchedBookAsRejectedWhenItsConnectionFailsAndCanWatchItAgain() {
         session.subscribe(FeedKind.MARKET, 3, 0);
-        fixture.session.watchBook(3, _ -> {});
+        var failureCount = new AtomicInteger();
+        fixture.session.watchBook(3, _ -> {}, failureCount::incrementAndGet);
         fixture.answerLogin(LoginStatus.ACCEPTED)
                 .deliver(
                         new ClosingEncoder(),
                         closing -> closing.reason(CloseReason.SUPERSEDED).message(""));
         fixture.answerLogin(LoginStatus.STALE_CONNECTION);
         assertThat(fixture.notifications).containsExactly("rejected");
+        assertThat(failureCount).hasValue(1);
 
         fixture.session.watchBook(3, _ -> {});
         fixture.advanceTime(1);
         assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(1);
+    }
+
+    @Test
+    void reportsTheFailureOfItsSessionToEachOpenBookCallback() {
+        List<Integer> failedMarketIds = new ArrayList<>();
+        fixture.session.watchBook(3, _ -> {}, () -> failedMarketIds.add(3));
+        fixture.session.watchBook(4, _ -> {}, () -> failedMarketIds.add(4)).close();
+
+        link.deliver(
+                new ClosingEncoder(),
+                closing -> closing.reason(CloseReason.SUPERSEDED).message(""));
+        fixture.answerLogin(LoginStatus.STALE_CONNECTION);
+
+        assertThat(failedMarketIds).containsExactly(3);
+    }
+
+    @ParameterizedTest(name = "slot={0}")
+    @ValueSource(ints = {-1, 65_536})
+    void refusesASlotThatTheLoginWouldTruncate(int slot) {
+        var options = SessionOptions.createDefault(
+                List.of(InetSocketAddress.createUnresolved("a", 1)), new ApiKey(7, "secret"));
+
+        assertThatThrownBy(() -> options.withSlot(slot)).hasMessageContaining("slot");
     }
 
     @Test

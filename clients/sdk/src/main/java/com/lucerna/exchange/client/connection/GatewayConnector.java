@@ -85,6 +85,10 @@ public final class GatewayConnector implements LinkListener {
     private boolean isConnecting;
     private boolean isLoginSent;
     private boolean isCandidateAnswering;
+
+    /** Whether the established link has ended while the candidate's login was in flight. */
+    private boolean isLinkSuperseded;
+
     private int orderIndex;
     private int preferredIndex;
     private int failureCount;
@@ -338,6 +342,7 @@ public final class GatewayConnector implements LinkListener {
                 Messages.wrapDecoder(new ClosingDecoder(), buffer, offset).reason() == CloseReason.SUPERSEDED;
         if (link != null && isLoginSent && isSuperseded) {
             established = null;
+            isLinkSuperseded = true;
             link.close();
         } else {
             if (link != null && isSuperseded) {
@@ -394,6 +399,7 @@ public final class GatewayConnector implements LinkListener {
     }
 
     private void failAttempt(String reason) {
+        boolean mustReturn = isLinkSuperseded;
         closeCandidate();
         InetSocketAddress address = getAddress(orderIndex);
         if (isSearching && established != null) {
@@ -404,6 +410,12 @@ public final class GatewayConnector implements LinkListener {
             return;
         }
 
+        if (mustReturn) {
+            // The failed login has executed, so cancel-on-disconnect's grace period runs. Only that gateway is known to
+            // answer.
+            orderIndex = establishedIndex - 1;
+            failureCount = 0;
+        }
         int completedRounds = ++failureCount / options.gateways().size();
         if (completedRounds == 0) {
             startAttempt();
@@ -420,6 +432,7 @@ public final class GatewayConnector implements LinkListener {
         Link link = candidate;
         candidate = null;
         isLoginSent = false;
+        isLinkSuperseded = false;
         parallelAttempts.closeLinks();
         if (link != null) {
             link.close();
@@ -487,6 +500,7 @@ public final class GatewayConnector implements LinkListener {
             // the login
             // fails, failAttempt reports the disconnect.
             established = null;
+            isLinkSuperseded = true;
             absenceStartMs = Math.min(absenceStartMs, context.getNowMs());
         } else if (link == established) {
             replaceLink(reason);

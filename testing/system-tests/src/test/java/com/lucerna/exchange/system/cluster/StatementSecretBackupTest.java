@@ -3,8 +3,8 @@ package com.lucerna.exchange.system.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.lucerna.exchange.archive.index.IndexCheckpoints;
 import com.lucerna.exchange.archive.ArchiveDirectory;
+import com.lucerna.exchange.archive.index.IndexCheckpoints;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
 import com.lucerna.exchange.archive.index.Row;
