@@ -103,10 +103,15 @@ public record ExchangeHistory(
             return ORIGINAL;
         }
         ObjectNode tree = TomlFiles.readTree(file);
+        addOmittedKeys(tree);
+        return TomlFiles.convertTree(tree, ExchangeHistory.class, file.toString());
+    }
+
+    /** Adds the keys that {@link #saveHistory} or an earlier release omits. */
+    static void addOmittedKeys(ObjectNode tree) {
         tree.putIfAbsent(REVOKED_KEY_IDS, tree.stringNode(""));
         tree.putIfAbsent(KEY_RANGES, tree.arrayNode());
         OPTIONAL_ID_KEYS.forEach(key -> tree.putIfAbsent(key, tree.numberNode(0)));
-        return TomlFiles.convertTree(tree, ExchangeHistory.class, file.toString());
     }
 
     public void saveHistory(Deployment deployment) {

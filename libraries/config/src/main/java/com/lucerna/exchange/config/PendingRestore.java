@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The contents of {@code restore.toml}. It exists from the moment that {@code lucerna restore} has staged all new files
@@ -34,7 +35,14 @@ public record PendingRestore(
 
     public static Optional<PendingRestore> findRestore(Deployment deployment) {
         Path file = getFile(deployment);
-        return Files.exists(file) ? Optional.of(TomlFiles.read(file, PendingRestore.class)) : Optional.empty();
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        ObjectNode tree = TomlFiles.readTree(file);
+        if (tree.get("history") instanceof ObjectNode history) {
+            ExchangeHistory.addOmittedKeys(history);
+        }
+        return Optional.of(TomlFiles.convertTree(tree, PendingRestore.class, file.toString()));
     }
 
     /** Throws if a restore is pending, because a directory may then hold only a part of its old or its new files. */

@@ -8,18 +8,23 @@ final class TomlFormatter {
 
     static String formatDocument(JsonNode document) {
         var text = new StringBuilder();
-        appendScalars(text, document);
-        for (var property : document.properties()) {
+        appendTable(text, "", document);
+        return text.toString();
+    }
+
+    private static void appendTable(StringBuilder text, String keyPrefix, JsonNode table) {
+        appendScalars(text, table);
+        for (var property : table.properties()) {
+            String key = keyPrefix + property.getKey();
             JsonNode value = property.getValue();
             if (value.isObject()) {
-                appendScalars(text.append("\n[").append(property.getKey()).append("]\n"), value);
+                appendTable(text.append("\n[").append(key).append("]\n"), key + ".", value);
             } else if (isArrayOfTables(value)) {
-                for (JsonNode table : value) {
-                    appendScalars(text.append("\n[[").append(property.getKey()).append("]]\n"), table);
+                for (JsonNode element : value) {
+                    appendTable(text.append("\n[[").append(key).append("]]\n"), key + ".", element);
                 }
             }
         }
-        return text.toString();
     }
 
     /** A JSON string, number or boolean is also a TOML value. */

@@ -189,6 +189,26 @@ class RestoreTest {
     }
 
     @Test
+    void interruptedRestoreKeepsItsKeyRangesAndOneOfAnEarlierReleaseOpens() throws IOException {
+        List<ExchangeHistory.KeyRange> ranges =
+                List.of(new ExchangeHistory.KeyRange(5, 1, 2), new ExchangeHistory.KeyRange(7, 3, 4));
+        PendingRestore expected;
+        try (var transaction = new RestoreTransaction(exchange.deployment)) {
+            transaction.stageDirectory(exchange.deployment.getDataDirectory("operator-1-1"));
+            expected = transaction.commitRestore(
+                    "operator-1-0", "", new ExchangeHistory(1, 7, 1000, 10, 10, "", 8, 9, ranges));
+        }
+
+        assertThat(PendingRestore.findRestore(exchange.deployment)).contains(expected);
+
+        Path file = PendingRestore.getFile(exchange.deployment);
+        String text = Files.readString(file);
+        Files.writeString(file, text.substring(0, text.indexOf("first_engine_account_id")));
+        assertThat(PendingRestore.findRestore(exchange.deployment).map(PendingRestore::history))
+                .contains(HISTORY);
+    }
+
+    @Test
     void backupHoldsTheReceiptAndTheJournal(@TempDir Path backupParent) throws IOException {
         List<String> names = List.of("registry-receipt.json", "registry-journal");
         for (String name : names) {
