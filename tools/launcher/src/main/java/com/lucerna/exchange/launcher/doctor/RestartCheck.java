@@ -57,6 +57,9 @@ record RestartCheck(Deployment deployment) {
         if (status == null ? isStopped(node) : !LocalCluster.isReady(status)) {
             return "it serves nobody now";
         }
+        if (node.kind() == Node.Kind.REGISTRY && status != null && !status.has("isLeader")) {
+            return "it runs a release without replicas, which the others cannot join";
+        }
         new LayoutCheck(cluster, nodes -> listServingNodes(cluster, nodes)).checkStop(List.of(node));
         return "enough other servers remain";
     }

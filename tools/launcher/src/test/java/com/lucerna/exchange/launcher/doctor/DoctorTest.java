@@ -8,17 +8,20 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +121,42 @@ class DoctorTest {
         server.start();
         try {
             assertThatThrownBy(() -> check.checkMajorityRemains(operator)).hasMessageContaining("may be running");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** The installer has already written the manifest with three replicas, of which the new ones wait for this restart. */
+    @Test
+    void allowsTheRestartOfARegistryWhoseReleaseHasNoReplicas(@TempDir Path directory) throws IOException {
+        Deployment replicated = DeploymentBuilder.createDeployment(
+                directory,
+                DeploymentPlan.createLocal(3, 1, 1, 60_000),
+                List.of(DeploymentPlan.LOOPBACK, DeploymentPlan.LOOPBACK),
+                List.of(),
+                Provisioner.createProvisioner(null));
+        var status = new AtomicReference<>("{\"latestEpoch\": 1, \"isLeader\": true}");
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(
+                        InetAddress.getLoopbackAddress(),
+                        Node.REGISTRY.getStatusAddress(replicated).getPort()),
+                0,
+                "/",
+                exchange -> {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody()
+                                .write(String.valueOf(status.get()).getBytes(StandardCharsets.UTF_8));
+                    }
+                });
+        server.start();
+        try {
+            var check = new RestartCheck(replicated);
+            assertThatThrownBy(() -> check.checkMajorityRemains(Node.REGISTRY)).hasMessageContaining("a majority of");
+
+            status.set("{\"latestEpoch\": 1}");
+
+            assertThat(check.checkMajorityRemains(Node.REGISTRY)).contains("a release without replicas");
         } finally {
             server.stop(0);
         }
