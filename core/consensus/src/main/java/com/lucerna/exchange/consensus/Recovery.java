@@ -17,6 +17,12 @@ import org.agrona.concurrent.EpochClock;
  * evidence: the answers of a majority, and those of either all peers or all witnesses that are not excluded.
  */
 final class Recovery {
+    /**
+     * A server that was declared lost may return with a history of further queries, which must lose against the new one. This many steps
+     * exceed their terms. The scaled clock exceeds those of an earlier declaration on the same disks, and stays exact in a double.
+     */
+    private static final long DECLARED_LOSS_TERM_FACTOR = 1 << 10;
+
     private final NodeState state;
     private final Outbox outbox;
     private final EpochClock epochClock;
@@ -222,8 +228,10 @@ final class Recovery {
                 return;
             }
             // Earlier releases took this term from the clock, and their witnesses forgot it at a restart.
-            recoveryTerm =
-                    Math.max(Math.max(highestSeenTerm, state.getTerm()) + RaftNode.QUERY_TERM_STEP, epochClock.time());
+            long scale = hasDeclaredLoss() ? DECLARED_LOSS_TERM_FACTOR : 1;
+            recoveryTerm = Math.max(
+                    Math.max(highestSeenTerm, state.getTerm()) + scale * RaftNode.QUERY_TERM_STEP,
+                    scale * epochClock.time());
             state.enterTerm(recoveryTerm, state.config.nodeId(), RaftRole.FOLLOWER);
             startRound(RecoveryState.QUERYING_PEERS, random.nextLong());
             return;
@@ -234,7 +242,7 @@ final class Recovery {
             resendNs = state.getNowNs();
         }
         if (checkEvidence(answeredWitnessIds)) {
-            finishQuery(lostPeerMask != 0 || !lostWitnessIds.isEmpty());
+            finishQuery(hasDeclaredLoss());
         }
     }
 
@@ -258,6 +266,10 @@ final class Recovery {
         }
         missingEvidence = missing.isBlocking() ? missing : MissingEvidence.NONE;
         return !missing.isBlocking();
+    }
+
+    private boolean hasDeclaredLoss() {
+        return lostPeerMask != 0 || !lostWitnessIds.isEmpty();
     }
 
     private void finishQuery(boolean isUnconfirmed) {

@@ -220,6 +220,40 @@ class RecoveryTest {
         assertThat(raft.isRecovered()).isFalse();
     }
 
+    /** Otherwise the lost node's log would replace the new history on its return, or pass for it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declaredLossTakesATermAboveThoseOfTheAbandonedHistory(boolean hasEarlierDeclaration) {
+        cluster.waitUntilConverged();
+        MemoryLog followerDisk = cluster.nodes[followerId].log.copyDurableState();
+        MemoryLog laggingDisk = cluster.nodes[laggingId].log.copyDurableState();
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            List.of(0, 1, 2).forEach(cluster::crash);
+            List.of(0, 1, 2).forEach(cluster::start);
+            cluster.waitUntil(() -> cluster.findLeader() >= 0);
+        }
+        long abandonedTerm = hasEarlierDeclaration
+                ? recoverFromOldDisks(followerDisk, laggingDisk)
+                : cluster.getRaft(cluster.findLeader()).getTerm();
+
+        assertThat(recoverFromOldDisks(followerDisk, laggingDisk)).isGreaterThan(abandonedTerm + 100_000);
+    }
+
+    /** Returns the term of the recovery. */
+    private long recoverFromOldDisks(MemoryLog followerDisk, MemoryLog laggingDisk) {
+        cluster.isWitnessReachable = false;
+        List.of(0, 1, 2).forEach(cluster::crash);
+        // A message in flight would reveal its term.
+        cluster.run(100);
+        cluster.restart(followerId, followerDisk.copyDurableState());
+        cluster.restart(laggingId, laggingDisk.copyDurableState());
+        cluster.run(5000);
+        RaftNode raft = cluster.getRaft(followerId);
+        raft.declareLost(Set.of(leaderId), Set.of());
+        cluster.waitUntil(raft::isRecovered);
+        return raft.getTerm();
+    }
+
     private RaftNode restartWithoutEvidence() {
         cluster.isWitnessReachable = false;
         cluster.crash(leaderId);
