@@ -20,6 +20,7 @@ final class Acceptor extends Selectable {
     private static final int MAX_ACCEPTS_PER_POLL = 4;
 
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     /** Netty stores a length byte, an IPv6 address, a scope and a port. */
     private static final int PEER_ADDRESS_BYTES = 26;
 
@@ -28,6 +29,7 @@ final class Acceptor extends Selectable {
     private final LinkListener listener;
     private final byte[] peerAddress = new byte[PEER_ADDRESS_BYTES];
     private boolean isClosed;
+    private boolean isWarningSuppressed;
 
     Acceptor(EpollNetwork network, InetSocketAddress address, LinkKind kind, LinkListener listener) {
         super(network);
@@ -58,18 +60,29 @@ final class Acceptor extends Selectable {
     void process(int events) {
         try {
             for (int count = 0; count < MAX_ACCEPTS_PER_POLL && !isClosed; count++) {
-                if (!EpollNetwork.hasSpareDescriptors()) {
-                    pause("the limit of open files is reached");
-                    return;
-                }
+
                 int descriptor = getSocket().accept(peerAddress);
                 if (descriptor < 0) {
                     return;
                 }
-                admitSocket(new Socket(descriptor));
+                if (EpollNetwork.hasSpareDescriptors()) {
+                    admitSocket(new Socket(descriptor));
+                } else {
+                    refuseSocket(new Socket(descriptor));
+                }
             }
         } catch (IOException e) {
             pause(e.toString());
+        }
+    }
+
+    /** In the backlog, a client would wait for its timeout instead of trying another server. The socket took a reserved descriptor. */
+    private void refuseSocket(Socket socket) {
+        closeQuietly(socket);
+        if (!isWarningSuppressed) {
+            LOGGER.warn("refusing connections, because the limit of open files is reached: address={}", address);
+            isWarningSuppressed = true;
+            network.addTimer(WARNING_INTERVAL_NS, () -> isWarningSuppressed = false);
         }
     }
 

@@ -17,6 +17,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -545,6 +547,28 @@ class EpollNetworkTest {
 
     private static TlsCredentials bindHistory(PeerIdentity identity, LongSupplier historyId, boolean isRequired) {
         return AUTHORITY.issueCredentials(identity).bindHistory(new HistoryBinding(historyId, _ -> isRequired));
+    }
+
+    @Test
+    void closesAConnectionAtTheLimitOfOpenFiles() throws IOException {
+        listen(GATEWAY, LinkKind.CLIENT);
+        int excessCount = Integer.MAX_VALUE / 2 + Integer.MAX_VALUE / 4;
+        EpollNetwork.SOCKET_COUNT.addAndGet(excessCount);
+        try (var socket = SocketChannel.open(address)) {
+            socket.configureBlocking(false);
+            long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+            while (socket.read(ByteBuffer.allocate(1)) == 0) {
+                assertThat(deadlineNs - System.nanoTime())
+                        .as("the time left for the close")
+                        .isPositive();
+                networks.forEach(Network::poll);
+            }
+        } finally {
+            EpollNetwork.SOCKET_COUNT.addAndGet(-excessCount);
+        }
+
+        Link link = createNetwork(AUTHORITY.issueCredentials(OPERATOR)).connect(address, LinkKind.CLIENT, client);
+        pollUntil(link::isOpen);
     }
 
     private Link openInternalLink() {
