@@ -1,6 +1,6 @@
 # `move-node` and `declare-lost` trust the status port
 
-State: open.
+State: fixed.
 
 **Found by** an earlier model review.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** The status port has no authentication.
 
-**Possible fix.** Sign the reports, or read them over mutual TLS. There was no time to attempt it.
+**Fix.** The status port of an operator, gateway or registry replica also serves HTTPS with the server's certificate. `declare-lost`, `move-node`, `add-gateway` and `remove-gateway` read their confirmations that way,
+and count a server as silent unless it presents its own unrevoked certificate.
 
-**Test.** `LayoutCheckTest.moveNeedsAuthenticatedConfirmations`, an expected failure, in which servers without a key confirm a move.
+**Cost.** Servers of earlier releases present none, so those commands need that release or an upgrade. The checks that only protect availability, and that of `remove-archive`, still use plain HTTP.
+
+**Test.** `LayoutCheckTest.moveNeedsAuthenticatedConfirmations` and `declarationNeedsAuthenticatedReports`.

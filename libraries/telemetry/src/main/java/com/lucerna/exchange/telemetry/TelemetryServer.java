@@ -1,21 +1,25 @@
 package com.lucerna.exchange.telemetry;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.transport.netty.EventLoops;
 import com.lucerna.exchange.transport.netty.ServerChannels;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Serves {@code /metrics}, {@code /health} and {@code /status} over unauthenticated, read-only HTTP. */
+/** Serves {@code /metrics}, {@code /health} and {@code /status} over read-only HTTP, to any client. */
 public final class TelemetryServer implements AutoCloseable {
     /** The header with the server's Unix time in milliseconds, which every response has. */
     public static final String TIME_HEADER = "lucerna-time-ms";
@@ -37,6 +41,16 @@ public final class TelemetryServer implements AutoCloseable {
      */
     public TelemetryServer(
             InetSocketAddress address, Metrics metrics, BooleanSupplier isHealthy, Supplier<String> statusJson) {
+        this(address, null, metrics, isHealthy, statusJson);
+    }
+
+    /** With {@code credentials}, the same port also serves HTTPS, for the commands whose safety depends on a report. */
+    public TelemetryServer(
+            InetSocketAddress address,
+            @Nullable TlsCredentials credentials,
+            Metrics metrics,
+            BooleanSupplier isHealthy,
+            Supplier<String> statusJson) {
         registerJvmGauges(metrics);
         var quota = new SourceQuota<Channel>(MAX_CONNECTIONS);
         try {
@@ -46,6 +60,10 @@ public final class TelemetryServer implements AutoCloseable {
                             address,
                             quota,
                             (channel, _) -> channel.pipeline()
+                                    .addLast(
+                                            credentials == null
+                                                    ? new ChannelInboundHandlerAdapter()
+                                                    : new OptionalSslHandler(credentials.getServerContext()))
                                     .addLast(
                                             new HttpServerCodec(),
                                             new HttpServerKeepAliveHandler(),

@@ -115,6 +115,11 @@ public final class TlsCredentials {
         return trustManager.getRevocations();
     }
 
+    /** Returns the context of a server that presents its certificate to anonymous clients. */
+    public SslContext getServerContext() {
+        return prepareContext(LinkKind.CLIENT, /* isServer= */ true);
+    }
+
     SSLEngine createEngine(LinkKind kind, boolean isServer) {
         return prepareContext(kind, isServer).newEngine(UnpooledByteBufAllocator.DEFAULT);
     }

@@ -2,6 +2,8 @@ package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.transport.CertificateSubjects;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,15 +31,36 @@ public final class StatusClient {
     /** For a command that asks once, from a cold JVM. */
     public static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build();
+    private static final HttpClient HTTP = createBuilder().build();
 
     private final Deployment deployment;
+    private final String scheme;
+    private final Function<Node, HttpClient> clientFactory;
+    private final Map<Node, HttpClient> clientsByNode = new ConcurrentHashMap<>();
 
     public StatusClient(Deployment deployment) {
+        this(deployment, "http", _ -> HTTP);
+    }
+
+    private StatusClient(Deployment deployment, String scheme, Function<Node, HttpClient> clientFactory) {
         this.deployment = deployment;
+        this.scheme = scheme;
+        this.clientFactory = clientFactory;
+    }
+
+    /** Returns a client for which a server counts as silent unless it presents its own valid certificate. Archives and earlier releases present none. */
+    public static StatusClient createAuthenticated(Deployment deployment) {
+        return new StatusClient(
+                deployment,
+                "https",
+                node -> createBuilder()
+                        .sslContext(RegistryTls.createClientContext(
+                                deployment, CertificateSubjects.createSubject(node.getIdentity())))
+                        .build());
+    }
+
+    private static HttpClient.Builder createBuilder() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
     }
 
     /** Returns nothing if the server does not answer within a second. */
@@ -112,7 +136,9 @@ public final class StatusClient {
 
     private <T> CompletableFuture<Optional<T>> requestDocument(
             Node node, String path, Duration timeout, Function<String, T> parser) {
-        return HTTP.sendAsync(
+        return clientsByNode
+                .computeIfAbsent(node, clientFactory)
+                .sendAsync(
                         HttpRequest.newBuilder(createUri(node, path))
                                 .timeout(timeout)
                                 .build(),
@@ -126,7 +152,7 @@ public final class StatusClient {
     private URI createUri(Node node, String path) {
         InetSocketAddress address = node.getStatusAddress(deployment);
         try {
-            return new URI("http", null, address.getHostString(), address.getPort(), path, null, null);
+            return new URI(scheme, null, address.getHostString(), address.getPort(), path, null, null);
         } catch (URISyntaxException exception) {
             throw new UserInputException("host=" + address.getHostString() + " is not valid in a URL", exception);
         }

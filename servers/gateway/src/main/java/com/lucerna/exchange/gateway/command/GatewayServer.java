@@ -123,7 +123,8 @@ final class GatewayServer implements AutoCloseable {
         startPeriodicTask("gateway-archives", addArchives, DIRECTORY_INTERVAL_MS);
         gateway.setRelays(RelayTree.listSources(deployment.exchange(), manifest.listGatewayIds(), gatewayIndex));
 
-        startShards(gateway, watermarkStore, config.shardCount(), TlsCredentials.load(deployment, nodeName));
+        TlsCredentials credentials = TlsCredentials.load(deployment, nodeName);
+        startShards(gateway, watermarkStore, config.shardCount(), credentials);
         for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
             extension.start(
                     deployment, gatewayIndex, metrics, gateway.getMasterSecrets(), this::createExtensionNetwork);
@@ -132,6 +133,7 @@ final class GatewayServer implements AutoCloseable {
         // Last, so that a rolling restart moves on only when the extensions serve too.
         resources.push(new TelemetryServer(
                 new InetSocketAddress(config.host(), config.statusPort()),
+                credentials,
                 metrics,
                 () -> getStatus().ready(),
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus())));

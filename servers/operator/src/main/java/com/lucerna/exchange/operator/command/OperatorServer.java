@@ -71,6 +71,7 @@ final class OperatorServer {
     private final AgentLoop backgroundLoop = new AgentLoop("log-background");
     private final SegmentedLog log;
     private final OperatorNode node;
+    private final TlsCredentials credentials;
 
     /** Opens the log and the ports. */
     OperatorServer(Deployment deployment, int generation, int operatorId, UnaryOperator<Engine> engineDecorator) {
@@ -110,7 +111,7 @@ final class OperatorServer {
                 writerLoop::wake,
                 backgroundLoop::wake,
                 getLoop(AgentRole.CONSENSUS)::wake);
-        TlsCredentials credentials = Futures.awaitResult(pendingCredentials);
+        credentials = Futures.awaitResult(pendingCredentials);
         writerLoop.setPollingPolicy(CpuRequest.forDiskWriter(deployment.getDataDirectory(name)));
         getLoop(AgentRole.CONSENSUS).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.ORDER_PORT).setPollingPolicy(CpuRequest.forOrderPort(this::isLeader));
@@ -152,8 +153,8 @@ final class OperatorServer {
                     engine.setKeyListener(keyPublisher);
                     return engineDecorator.apply(engine);
                 });
-        followManifest(credentials, spec);
-        expectArchives(deployment, name, credentials);
+        followManifest();
+        expectArchives(deployment, name);
         preload.ifPresent(node::setPreload);
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
         CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(CpuDemandTracker.findStage(node.getReport())));
@@ -168,7 +169,7 @@ final class OperatorServer {
                         && peer.generation() == spec.getGeneration());
     }
 
-    private void followManifest(TlsCredentials credentials, OperatorSpec spec) {
+    private void followManifest() {
         metrics.registerGauge(
                 DeploymentManifest.VERSION_GAUGE, DeploymentManifest.VERSION_HELP, node::getManifestVersion);
         Runnable applyManifest = () -> {
@@ -191,7 +192,7 @@ final class OperatorServer {
                 .scheduleWithFixedDelay(applyManifest, 0, RevocationList.CHECK_PERIOD_MS, TimeUnit.MILLISECONDS);
     }
 
-    private void expectArchives(Deployment deployment, String name, TlsCredentials credentials) {
+    private void expectArchives(Deployment deployment, String name) {
         ArchivePin pin = node.getArchivePin();
         var file = new WatermarkFile(deployment.getDataDirectory(name));
         pin.restoreWatermark(file.loadWatermark());
@@ -225,6 +226,7 @@ final class OperatorServer {
         var telemetry = new TelemetryServer(
                 new InetSocketAddress(
                         spec.getOwnConfig().host(), spec.getOwnConfig().statusPort()),
+                credentials,
                 metrics,
                 () -> node.getReport().canServe(),
                 () -> node.getReport().toJson());

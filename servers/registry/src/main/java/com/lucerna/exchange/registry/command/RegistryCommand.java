@@ -25,6 +25,7 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.lucerna.exchange.transport.TlsCredentials;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
@@ -209,6 +210,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                         RegistryServer.createTlsContext(deployment, RegistryReplicas.getNodeName(replicaId)));
                 var telemetry = new TelemetryServer(
                         statusAddress,
+                        TlsCredentials.load(deployment, RegistryReplicas.getNodeName(replicaId)),
                         createMetrics(stored, new ManifestReloader(deployment)),
                         stored::isReady,
                         () -> formatStatus(stored))) {

@@ -19,7 +19,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Reads which version of the manifest the running servers have applied, and waits for them. */
-record Confirmations(LocalCluster cluster, Duration timeout, Consumer<String> progress) {
+record Confirmations(LocalCluster cluster, StatusClient statusClient, Duration timeout, Consumer<String> progress) {
+    Confirmations(LocalCluster cluster, Duration timeout, Consumer<String> progress) {
+        this(cluster, StatusClient.createAuthenticated(cluster.getDeployment()), timeout, progress);
+    }
+
     /**
      * Returns the servers that must apply a change of {@code changedNodes} before it takes effect: all operators, the gateways if an
      * operator or a gateway changes, and the replicas if one of those does. One that lacked it could form a quorum with the old server, or recover without the new one.
@@ -44,7 +48,7 @@ record Confirmations(LocalCluster cluster, Duration timeout, Consumer<String> pr
         List<String> silentNames = listLaggingNames(nodes, 0);
         if (!silentNames.isEmpty()) {
             throw new UserInputException(
-                    "nothing was changed, because these servers must confirm the change, but do not answer or run an earlier release: "
+                    "nothing was changed, because these servers must confirm the change, but do not answer with their certificates, or run an earlier release: "
                             + String.join(", ", silentNames)
                             + ". Start or upgrade them, or include them in one 'lucerna cluster move-node'");
         }
@@ -59,7 +63,7 @@ record Confirmations(LocalCluster cluster, Duration timeout, Consumer<String> pr
     void waitUntilRemovable(List<Node> gateways) {
         waitUntilNoneIsListed("the exclusion from the witnesses of ", () -> {
             String metrics = cluster.findLeader()
-                    .flatMap(leader -> cluster.getStatusClient()
+                    .flatMap(leader -> statusClient
                             .requestMetrics(leader, StatusClient.COMMAND_TIMEOUT)
                             .join())
                     .orElse("");
@@ -89,7 +93,7 @@ record Confirmations(LocalCluster cluster, Duration timeout, Consumer<String> pr
 
     private List<String> listLaggingNames(List<Node> nodes, long version) {
         List<CompletableFuture<Optional<String>>> replies = nodes.stream()
-                .map(node -> cluster.getStatusClient().requestMetrics(node, StatusClient.COMMAND_TIMEOUT))
+                .map(node -> statusClient.requestMetrics(node, StatusClient.COMMAND_TIMEOUT))
                 .toList();
         return IntStream.range(0, nodes.size())
                 .filter(index ->

@@ -18,10 +18,11 @@ import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.launcher.provision.ServerChanges;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
-import com.sun.net.httpserver.HttpServer;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.lucerna.exchange.transport.TlsCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,13 +49,14 @@ class LayoutCheckTest {
     @TempDir
     private Path directory;
 
-    private final List<HttpServer> servers = new ArrayList<>();
+    private final List<TelemetryServer> servers = new ArrayList<>();
     private final Set<String> unreadyNames = ConcurrentHashMap.newKeySet();
-    private volatile String metrics = DeploymentManifest.VERSION_GAUGE + " 1e18\n";
+    private boolean hasManifestGauge = true;
 
     @AfterEach
     void stopServers() {
-        servers.forEach(server -> server.stop(0));
+        servers.forEach(TelemetryServer::close);
+        servers.clear();
     }
 
     @Test
@@ -112,7 +115,9 @@ class LayoutCheckTest {
         if (isRunning) {
             startServers(Node.listOperators(deployment, 2));
             assertThatCode(() -> new LayoutCheck(cluster).checkWitnesses(2)).doesNotThrowAnyException();
-            metrics = "";
+            stopServers();
+            hasManifestGauge = false;
+            startServers(Node.listOperators(deployment, 2));
         }
 
         assertThatThrownBy(() -> new Upgrade(cluster).announce(2, 10)).hasMessageContaining("removed gateway ids=[0]");
@@ -149,16 +154,29 @@ class LayoutCheckTest {
                 .hasSize(4);
     }
 
-    /** The status servers of this test hold no key of the deployment. */
-    @Test
-    @ExpectedFailure(bug = "r6-k53-unauthenticated-confirmations", message = "the outcome of the move")
-    void moveNeedsAuthenticatedConfirmations() throws IOException {
-        startServers(new LocalCluster(createDeployment(""), true).listNodes());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveNeedsAuthenticatedConfirmations(boolean hasAnotherServersKey) throws IOException {
+        Deployment deployment = createDeployment("");
+        TlsCredentials credentials = hasAnotherServersKey ? TlsCredentials.load(deployment, "operator-1-2") : null;
+        new LocalCluster(deployment, true).listNodes().forEach(node -> startServer(node, credentials));
 
         assertThat(runUntilFirstStart(changes -> changes.moveNodes(
                         Map.of(Node.ofOperator(1, 2), "127.0.0.4"), Provisioner.createProvisioner(null))))
                 .as("the outcome of the move")
-                .isInstanceOf(UserInputException.class);
+                .isInstanceOf(UserInputException.class)
+                .hasMessageContaining("must confirm the change");
+    }
+
+    @Test
+    void declarationNeedsAuthenticatedReports() throws IOException {
+        Deployment deployment = createDeployment("");
+        Node.listOperators(deployment, 1).forEach(node -> startServer(node, null));
+        assertRefused(new DeclareLostCommand(), "gateway-2", "no running operator waits");
+
+        stopServers();
+        startServers(Node.listOperators(deployment, 1));
+        assertRefused(new DeclareLostCommand(), "gateway-2", "repeat with --accept-loss");
     }
 
     /** Returns the failure of {@code change}, which is a {@link CancellationException} if it was about to start a server. */
@@ -187,23 +205,6 @@ class LayoutCheckTest {
         DeploymentBuilder.addGeneration(deployment, hosts, 1, rulesVersion, Provisioner.createProvisioner(null));
     }
 
-    private void startServers(List<Node> nodes) throws IOException {
-        for (Node node : nodes) {
-            InetSocketAddress address = node.getStatusAddress(Deployment.load(directory));
-            HttpServer server = HttpServer.create(
-                    new InetSocketAddress(address.getHostString(), address.getPort()), 0, "/", exchange -> {
-                        String body = exchange.getRequestURI().getPath().equals("/metrics")
-                                ? metrics
-                                : "{\"service\": {}, \"ready\": " + !unreadyNames.contains(node.getName()) + "}";
-                        exchange.sendResponseHeaders(200, 0);
-                        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
-                        exchange.close();
-                    });
-            servers.add(server);
-            server.start();
-        }
-    }
-
     private void assertRefused(Runnable command, String arguments, String expectedMessage) {
         long version = Deployment.load(directory).loadManifest().getVersion();
         assertThatThrownBy(() -> runCommand(command, arguments)).hasMessageContaining(expectedMessage);
@@ -213,5 +214,24 @@ class LayoutCheckTest {
     private void runCommand(Runnable command, String arguments) {
         CommandLine.populateCommand(command, (arguments + " --dir " + directory).split(" ", -1))
                 .run();
+    }
+
+    private void startServers(List<Node> nodes) {
+        nodes.forEach(node -> startServer(node, TlsCredentials.load(Deployment.load(directory), node.getName())));
+    }
+
+    private void startServer(Node node, @Nullable TlsCredentials credentials) {
+        InetSocketAddress address = node.getStatusAddress(Deployment.load(directory));
+        var metrics = new Metrics();
+        if (hasManifestGauge) {
+            metrics.registerGauge(DeploymentManifest.VERSION_GAUGE, DeploymentManifest.VERSION_HELP, () -> 1L << 60);
+        }
+        servers.add(new TelemetryServer(
+                new InetSocketAddress(address.getHostString(), address.getPort()),
+                credentials,
+                metrics,
+                () -> true,
+                () -> "{\"service\": {}, \"awaitedServers\": [\"gateway-2\"], \"ready\": "
+                        + !unreadyNames.contains(node.getName()) + "}"));
     }
 }
