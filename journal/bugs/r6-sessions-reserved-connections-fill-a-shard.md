@@ -1,6 +1,6 @@
 # 1,024 owners with 32 connections each fill a shard
 
-State: open.
+State: fixed.
 
 **Found by** a model, by calculation.
 
@@ -10,4 +10,8 @@ State: open.
 
 **Design considered, and not built.** Without that reserve, the clients of a lost gateway would close ordinary traders' connections at a full one, which can cancel their orders, instead of trying the next gateway.
 
-**Test.** `FullShardTest.ownersWithManyConnectionsLeaveRoomForAnother`, an expected failure.
+**Fix.** The reserve is two connections, one for trading and one for market data. Beyond it, a login replaces a connection of the owner that has the most, if possible one without cancel-on-disconnect.
+
+**Cost.** That is the design above, for owners with three connections or more at one full shard. 16,384 owners still fill a shard, and further logins go to another gateway.
+
+**Test.** `FullShardTest.ownersWithManyConnectionsLeaveRoomForAnother` and `ownersWithTwoConnectionsKeepThem`.

@@ -84,6 +84,7 @@ final class ClientConnection implements FeedSink {
     IntFunction<ApiKey> keyDeriver;
 
     int keyId;
+    int slot;
     /** The account whose budget the connection uses: its own, or the owner of a sub-account. */
     int budgetAccountId;
 

@@ -10,8 +10,6 @@ import com.lucerna.exchange.gateway.feed.FeedSink;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
-import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
-import com.lucerna.exchange.transport.fairness.SourceQuota;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,9 +31,6 @@ final class ClientTable {
     /** The lowest queue limit of a client while all queues together exceed theirs. */
     private static final long PRESSURE_QUEUE_LIMIT_BYTES = 64 << 10;
 
-    /** Closing a connection can cancel orders, so a login prefers another gateway to replacing one of a small owner. */
-    static final int RESERVED_SESSIONS_PER_OWNER = 32;
-
     /** Closes a connection with an explanation. */
     interface Closer {
         void close(ClientConnection client, CloseReason reason, String message);
@@ -49,7 +44,7 @@ final class ClientTable {
     private final Consumer<ClientConnection> revalidateSession;
     private final List<ClientConnection> clients = new ArrayList<>();
     private final Int2ObjectHashMap<ClientConnection> clientsBySessionId = new Int2ObjectHashMap<>();
-    private final SourceQuota<ClientConnection> sessionsByOwner = new SourceQuota<>(Integer.MAX_VALUE);
+    private final SessionShares shares;
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
 
     /** The sweep runs downward, so a removal never moves an unvisited connection behind it. */
@@ -81,6 +76,7 @@ final class ClientTable {
         this.cluster = cluster;
         this.metrics = metrics;
         this.closer = closer;
+        shares = new SessionShares(settings.maxConnections());
         queueLimitBytes = settings.maxClientQueueBytes();
     }
 
@@ -110,43 +106,18 @@ final class ClientTable {
         }
         if (client.isLoggedIn()) {
             clientsBySessionId.remove(client.sessionId);
-            sessionsByOwner.removeItem(client);
+            shares.removeSession(client);
         }
     }
 
     void addSession(ClientConnection client) {
         clientsBySessionId.put(client.sessionId, client);
-        sessionsByOwner.addItem(client.budgetAccountId, client);
+        shares.addSession(client);
         confirmSession(client);
     }
 
-    /** Returns whether an owner has more sessions than its reserve. */
-    boolean hasExcessSession() {
-        return sessionsByOwner.findExcessItem(RESERVED_SESSIONS_PER_OWNER) != null;
-    }
-
-    /**
-     * Makes room for an accepted login of {@code ownerId} with {@code scopes}, or returns false. It closes the oldest session of the
-     * owner that has the most, or else one of {@code ownerId} that this key can control. Neither can replace the new session in turn.
-     */
-    boolean tryCloseExcessSession(int ownerId, byte scopes) {
-        ClientConnection client = sessionsByOwner.findExcessItem(
-                Math.max(RESERVED_SESSIONS_PER_OWNER, sessionsByOwner.getItemCount(ownerId) + 1));
-        int controlRank = getControlRank(scopes);
-        if (client == null && controlRank > 0) {
-            client = sessionsByOwner.findOldestItem(ownerId, other -> getControlRank(other.scopes) < controlRank);
-        }
-        if (client != null) {
-            close(client, CloseReason.SESSION_LOST, "the gateway is full, and this owner has too many connections");
-        }
-        return client != null;
-    }
-
-    private static int getControlRank(byte scopes) {
-        if (ScopesDecoder.manage(scopes)) {
-            return 2;
-        }
-        return ScopesDecoder.risk(scopes) ? 1 : 0;
+    SessionShares getShares() {
+        return shares;
     }
 
     /** Records that the present leader has accepted the session, and so will report its end. */

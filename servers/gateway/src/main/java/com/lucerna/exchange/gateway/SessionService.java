@@ -40,6 +40,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Authenticates connections, and logs the start and end of each. */
 final class SessionService {
+    /** A login takes several steps of the leader, each of which can be late. If abandoned, it still ends its client's other connection. */
+    private static final int ALLOWANCES_PER_LOGIN = 8;
+
     /** A login in the input queue. It outlives its connection, because its session must then be disconnected. */
     private record PendingLogin(ClientConnection client, long entry, LoginKind kind) {}
 
@@ -145,12 +148,13 @@ final class SessionService {
         if (parts.admission().isMajorityLost()
                 || parts.clients().isDraining()
                 || !parts.queue().hasRoom()
-                || !hasRoomForLogin()) {
+                || !hasRoomForLogin(login)) {
             rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
             return;
         }
         long loginId = nextLoginId++;
         client.keyId = login.keyId();
+        client.slot = login.slot();
         client.cancelsOnDisconnect = login.cancelOnDisconnect() == Flag.YES;
         client.loginInput = new byte[Messages.HEADER_BYTES + LoginInputEncoder.BLOCK_LENGTH];
         MessageWriter.beginMessage(loginEncoder, new UnsafeBuffer(client.loginInput), 0)
@@ -169,13 +173,13 @@ final class SessionService {
     }
 
     /** A revoked key passes {@link #authenticate}, so a login replaces a session only once the engine has accepted it. */
-    private boolean hasRoomForLogin() {
+    private boolean hasRoomForLogin(LoginDecoder login) {
         int excessCount = parts.clients().getSessionCount()
                 + (loginsById.size() - revalidationCount)
                 - gateway.getSettings().maxConnections();
         return excessCount < 0
                 || (excessCount < InputQueue.MAX_EXCESS_LOGIN_COUNT
-                        && parts.clients().hasExcessSession());
+                        && parts.clients().getShares().canReplaceSession(login.keyId(), login.slot()));
     }
 
     private void logAbsence(LoginDecoder login, int durationMs) {
@@ -288,9 +292,7 @@ final class SessionService {
         ClientConnection predecessor = parts.clients().findSession(login.sessionId());
         if (predecessor != null) {
             // The id of a freed session passes to another key or slot.
-            boolean isSameSession = predecessor.keyId == client.keyId
-                    && decodeLoginInput(predecessor).slot()
-                            == decodeLoginInput(client).slot();
+            boolean isSameSession = predecessor.keyId == client.keyId && predecessor.slot == client.slot;
             endSession(predecessor, isSameSession ? SessionEndReason.SUPERSEDED : SessionEndReason.GATEWAY_LOST);
         }
         client.sessionId = login.sessionId();
@@ -301,15 +303,25 @@ final class SessionService {
             // From rules version 6 on, the engine refuses this login itself.
             logDisconnect(client, /* isCleanLogout= */ true);
             rejectLogin(client, LoginStatus.UNKNOWN_SUB_ACCOUNT, 0);
-        } else if (parts.clients().getSessionCount() < gateway.getSettings().maxConnections()
-                || parts.clients().tryCloseExcessSession(getOwnerId(login), (byte)
-                        login.scopes().getRaw())) {
-            acceptLogin(client, login);
         } else {
-            // The login has taken its session, which UNAVAILABLE would deny.
-            logDisconnect(client, /* isCleanLogout= */ false);
-            parts.metrics().failedLogins.increment();
-            parts.clients().close(client, CloseReason.SESSION_LOST, "the gateway is full");
+            makeRoomForSession(login);
+            acceptLogin(client, login);
+        }
+    }
+
+    /** The login has taken its session, so it stays even beyond the limit. {@link #hasRoomForLogin} bounds that excess. */
+    private void makeRoomForSession(LoginOutputDecoder login) {
+        ClientConnection replaced =
+                parts.clients().getSessionCount() < gateway.getSettings().maxConnections()
+                        ? null
+                        : parts.clients().getShares().selectReplacedSession(getOwnerId(login), (byte)
+                                login.scopes().getRaw());
+        if (replaced != null) {
+            parts.clients()
+                    .close(
+                            replaced,
+                            CloseReason.SESSION_LOST,
+                            "the gateway is full, and this owner has too many connections");
         }
     }
 
@@ -470,7 +482,11 @@ final class SessionService {
             PendingLogin pending = loginsById.get(loginIdsByAge.getFirst());
             if (pending != null && pending.kind() == LoginKind.INITIAL) {
                 long receiveTimeNs = parts.queue().getReceiveTimeNs(pending.entry());
-                if (nowNs - receiveTimeNs < timeoutNs && !parts.admission().isHoldExpired(receiveTimeNs, nowNs)) {
+                boolean isReplyExpected = hasLeftShard(pending)
+                        && nowNs - receiveTimeNs
+                                < ALLOWANCES_PER_LOGIN * parts.cluster().getLeaderAllowanceNs();
+                if (nowNs - receiveTimeNs < timeoutNs
+                        && (isReplyExpected || !parts.admission().isHoldExpired(receiveTimeNs, nowNs))) {
                     return;
                 }
                 if (hasLeftShard(pending)) {

@@ -160,7 +160,10 @@ class FeedContinuityTest {
                         .isEqualTo(position + 1);
             }
         }
-        assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isOne();
+        assertThat(fixture.operators.stream()
+                        .mapToLong(operator -> operator.feedPort.countSubscriptions())
+                        .sum())
+                .isOne();
     }
 
     /** Asserts that neither a fill nor a progress report skips a position. */

@@ -2,7 +2,6 @@ package com.lucerna.exchange.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
@@ -59,18 +59,16 @@ class FeedTest {
     }
 
     @Test
-    void marksAGapWhenTheOperatorNoLongerHasTheEvents() {
+    void marksAGapWhenNoOperatorHasTheEvents() {
         publishThrough(9);
-        fixture.getFeedOperator().feedPort.oldestSequence = 5;
+        fixture.operators.forEach(operator -> operator.feedPort.oldestSequence = 5);
         TestClient client = subscribe(2);
+        fixture.advance(100);
         publishThrough(10);
         assertThat(client.takeReceived()).containsExactly("MARKET GAP 10", "event 10");
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-k20-gap-although-another-operator-has-the-events",
-            message = "frames of the resumed feed")
     void resumesFromAnotherOperatorWhenItsSourceLacksTheEvents() {
         publishThrough(3);
         fixture.getFeedOperator().feedPort.oldestSequence = 3;
@@ -79,6 +77,46 @@ class FeedTest {
         assertThat(client.takeReceived())
                 .as("frames of the resumed feed")
                 .containsExactly("MARKET ACTIVE 2", "event 2", "event 3");
+    }
+
+    enum Defect {
+        LAGGING,
+        FROZEN,
+        RESTARTED
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LAGGING, true", "FROZEN, true", "RESTARTED, true", "LAGGING, false", "FROZEN, false"})
+    void passesOverAnOperatorThatCannotServeThePage(Defect defect, boolean doesLastHoldEvents) {
+        publishThrough(9);
+        TestOperator source = fixture.getFeedOperator();
+        List<TestOperator> others = fixture.operators.stream()
+                .limit(3)
+                .filter(operator -> !operator.equals(source))
+                .toList();
+        fixture.operators.forEach(operator -> operator.feedPort.pageEventCount = 2);
+        source.feedPort.oldestSequence = 8;
+        others.getLast().feedPort.oldestSequence = doesLastHoldEvents ? 1 : 8;
+        switch (defect) {
+            case LAGGING -> others.getFirst().feedPort.lastSequence = 2;
+            case FROZEN -> others.getFirst().isFrozen = true;
+            case RESTARTED -> others.getFirst().feedPort.oldestSequence = 9;
+        }
+        TestClient client = subscribe(4);
+        fixture.advance(1_500);
+
+        assertThat(client.takeReceived())
+                .isEqualTo(
+                        doesLastHoldEvents
+                                ? List.of(
+                                        "MARKET ACTIVE 4",
+                                        "event 4",
+                                        "event 5",
+                                        "event 6",
+                                        "event 7",
+                                        "event 8",
+                                        "event 9")
+                                : List.of("MARKET GAP 10"));
     }
 
     @Test
@@ -417,7 +455,7 @@ class FeedTest {
     @ValueSource(ints = {2, 11, 61, 100})
     void sendsAGapOnlyToTheResumesWhoseEventsAreLost(int oldestSequence) {
         publishThrough(100);
-        fixture.getFeedOperator().feedPort.oldestSequence = oldestSequence;
+        fixture.operators.forEach(operator -> operator.feedPort.oldestSequence = oldestSequence);
         List<TestClient> clients = IntStream.rangeClosed(1, 100)
                 .mapToObj(index -> fixture.logIn(index, 0))
                 .toList();

@@ -3,7 +3,8 @@ package com.lucerna.exchange.gateway;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class FullShardTest {
     private static final int MAX_CONNECTIONS = GatewaySettings.SMALL.maxConnections();
     private static final int MAKER_ID = 3;
+    private static final ApiKey NEW_KEY = ApiKey.derive(ShardFixture.MASTER_SECRET, 6);
     private static final int NEW_SESSION_ID = 1_000;
 
     private final ShardFixture fixture = ShardFixture.createStarted();
@@ -51,13 +53,31 @@ class FullShardTest {
     @Test
     void theOwnerThatHasTheMostDoesNotReplaceItsOwnConnections() {
         addConnections(MAKER_ID, MAX_CONNECTIONS);
-        TestClient client = sendLogin();
-
-        fixture.acceptLogin(client, NEW_SESSION_ID, 0);
+        var client = new TestClient(fixture);
+        client.send(client.encodeLogin(ShardFixture.KEY, /* slot= */ 1));
 
         assertThat(takeReceived(clients)).isEmpty();
-        assertThat(client.takeReceived()).containsExactly("closing SESSION_LOST");
-        assertThat(fixture.leader.takeReceived()).singleElement().asString().startsWith("disconnect");
+        assertThat(client.takeReceived()).containsExactly("login UNAVAILABLE");
+        assertThat(fixture.leader.takeReceived())
+                .as("inputs, which could cancel orders")
+                .isEmpty();
+    }
+
+    @Test
+    void aNewKeyOfTheOwnerThatHasTheMostReplacesAConnectionWithoutCancelOnDisconnect() {
+        fixture.accountId = MAKER_ID;
+        var armed = new TestClient(fixture);
+        armed.cancelOnDisconnect = Flag.YES;
+        armed.send(armed.encodeLogin(ShardFixture.KEY));
+        fixture.leader.takeReceived();
+        fixture.acceptLogin(armed, NEW_SESSION_ID + 1, 0);
+        addConnections(MAKER_ID, MAX_CONNECTIONS - 1);
+
+        TestClient client = sendLogin();
+        fixture.acceptLogin(client, NEW_SESSION_ID, 0);
+
+        assertThat(takeReceived(List.of(armed, client))).containsExactly("login ACCEPTED", "login ACCEPTED");
+        assertThat(takeReceived(clients)).containsExactly("closing SESSION_LOST");
     }
 
     @Test
@@ -92,15 +112,27 @@ class FullShardTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-sessions-reserved-connections-fill-a-shard", message = "a further owner's first login")
     void ownersWithManyConnectionsLeaveRoomForAnother() {
         for (int accountId = 3; clients.size() < MAX_CONNECTIONS; accountId++) {
-            addConnections(accountId, ClientTable.RESERVED_SESSIONS_PER_OWNER);
+            addConnections(accountId, 32);
+        }
+        TestClient client = sendLogin();
+
+        assertThat(client.takeReceived()).as("a further owner's first login").doesNotContain("login UNAVAILABLE");
+        fixture.accountId = 900;
+        fixture.acceptLogin(client, NEW_SESSION_ID, 0);
+        assertThat(client.takeReceived()).singleElement().asString().startsWith("login ACCEPTED");
+        assertThat(takeReceived(clients)).containsExactly("closing SESSION_LOST");
+    }
+
+    @Test
+    void ownersWithTwoConnectionsKeepThem() {
+        for (int accountId = 3; clients.size() < MAX_CONNECTIONS; accountId++) {
+            addConnections(accountId, 2);
         }
 
-        assertThat(sendLogin().takeReceived())
-                .as("a further owner's first login")
-                .doesNotContain("login UNAVAILABLE");
+        assertThat(sendLogin().takeReceived()).containsExactly("login UNAVAILABLE");
+        assertThat(takeReceived(clients)).isEmpty();
     }
 
     private void addConnections(int accountId, int connectionCount) {
@@ -112,7 +144,7 @@ class FullShardTest {
 
     private TestClient sendLogin() {
         var client = new TestClient(fixture);
-        client.send(client.encodeLogin(ShardFixture.KEY));
+        client.send(client.encodeLogin(NEW_KEY));
         fixture.leader.takeReceived();
         return client;
     }

@@ -16,10 +16,18 @@ final class FeedChannel {
 
     /** Closes the present link and starts to use {@code newLink}. */
     void replaceLink(OperatorLink newLink) {
-        if (link != null) {
-            link.disconnect("another source serves the feeds");
-        }
+        closeLink("another source serves the feeds");
         link = newLink;
+    }
+
+    void closeLink(String reason) {
+        if (link != null) {
+            link.disconnect(reason);
+        }
+    }
+
+    boolean isConnectedTo(FeedSource source) {
+        return link != null && link.getIdentity().equals(source.identity());
     }
 
     boolean owns(OperatorLink source) {

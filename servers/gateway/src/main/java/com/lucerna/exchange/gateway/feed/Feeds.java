@@ -64,6 +64,7 @@ public final class Feeds {
     private final ArrayDeque<Runnable> sequenceQueryRetries = new ArrayDeque<>();
     private final BlockPublisher publisher = new BlockPublisher();
     private final ReplayScheduler replays;
+    private final PageSources pageSources;
     private final DepthFeed depth;
     private final StallTimer stallTimer;
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
@@ -96,6 +97,7 @@ public final class Feeds {
         this.cluster = cluster;
         this.queryListener = queryListener;
         nextSelectionNs = context.clock().nanoTime();
+        pageSources = new PageSources(bulkChannel, cluster, context.clock(), this::createLink, this::onChannelClose);
         depth = new DepthFeed(bulkChannel, cluster, random);
         stallTimer = new StallTimer(cluster, nextSelectionNs);
     }
@@ -109,7 +111,7 @@ public final class Feeds {
                     kind,
                     key,
                     liveChannels.get(Math.floorMod(key, liveChannels.size())),
-                    bulkChannel,
+                    pageSources,
                     publisher,
                     replays,
                     () -> streams.remove(streamId));
@@ -148,6 +150,7 @@ public final class Feeds {
     public void flush() {
         replays.continueReplays();
         channels.forEach(FeedChannel::flush);
+        pageSources.flush();
     }
 
     /** Returns the lowest position in the latest statuses that arrived among the live events. */
@@ -181,6 +184,7 @@ public final class Feeds {
         nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
         updateSource(nowNs);
         channels.forEach(channel -> channel.pollTimers(nowNs));
+        pageSources.pollTimers(nowNs);
         stallTimer.addSample(isWorking(nowNs), getSourcePosition(), nowNs);
         depth.sendDueQueries(nowNs);
         replays.scheduleRetry();
@@ -240,7 +244,7 @@ public final class Feeds {
     private void onRecords(OperatorLink link, FeedChannel channel, StreamRecordsDecoder records) {
         if (!cluster.isTermCurrent(records.generation(), records.term())) {
             // Without the position that ends a page, a later one would claim the events after that page.
-            if (records.recordsLength() > 0 || (channel.equals(bulkChannel) && replays.hasStartedPage())) {
+            if (records.recordsLength() > 0 || replays.hasStartedPage(channel)) {
                 link.disconnect("its records are of the superseded term=" + records.term());
             }
             return;
@@ -272,7 +276,7 @@ public final class Feeds {
         // A relay's position covers only the fills.
         channel.advancePosition(channel.isConnectedToRelay() ? 0 : position);
         ResumableStream fills = streams.get(getStreamId(StreamKind.FILLS.value(), 0));
-        if (channel.equals(bulkChannel)) {
+        if (!liveChannels.contains(channel)) {
             replays.onPosition(channel, position);
         } else if (fills != null) {
             fills.onPosition(channel, position);
@@ -313,6 +317,13 @@ public final class Feeds {
         }
     }
 
+    private void onChannelClose(FeedChannel channel) {
+        for (ResumableStream stream : new ArrayList<>(streams.values())) {
+            stream.onChannelClose(channel);
+        }
+        channel.resetPosition();
+    }
+
     private final class Handler implements OperatorLink.Handler {
         /** Returns null for a link to the next source. */
         private @Nullable FeedChannel findChannel(OperatorLink link) {
@@ -321,7 +332,7 @@ public final class Feeds {
                     return channel;
                 }
             }
-            return null;
+            return pageSources.findFallbackChannel(link);
         }
 
         @Override
@@ -354,7 +365,9 @@ public final class Feeds {
                     onRecords(link, channel, wrapDecoder(recordsDecoder, buffer, offset));
                 case ClusterLoadDecoder.TEMPLATE_ID -> {
                     var load = wrapDecoder(new ClusterLoadDecoder(), buffer, offset);
-                    clusterLoad = new ClusterLoad(load.requestsPerSecond(), load.shardCount());
+                    if (channels.contains(channel)) {
+                        clusterLoad = new ClusterLoad(load.requestsPerSecond(), load.shardCount());
+                    }
                 }
                 case StreamStartDecoder.TEMPLATE_ID -> onStart(channel, wrapDecoder(startDecoder, buffer, offset));
                 case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
@@ -367,13 +380,9 @@ public final class Feeds {
         @Override
         public void onClose(OperatorLink link) {
             FeedChannel channel = findChannel(link);
-            if (channel == null) {
-                return;
+            if (channel != null) {
+                onChannelClose(channel);
             }
-            for (ResumableStream stream : new ArrayList<>(streams.values())) {
-                stream.onChannelClose(channel);
-            }
-            channel.resetPosition();
         }
     }
 }

@@ -80,10 +80,10 @@ final class ReplayScheduler {
         isTurnDue |= hasProgress;
     }
 
-    /** A position on the channel of the pages ends each page that has started. */
+    /** A position on a channel of pages ends each page that has started there. */
     void onPosition(FeedChannel channel, long position) {
-        while (!startedStreams.isEmpty()) {
-            startedStreams.removeFirst().onPosition(channel, position);
+        if (!startedStreams.isEmpty()) {
+            List.copyOf(startedStreams).forEach(stream -> stream.onPosition(channel, position));
         }
     }
 
@@ -91,8 +91,8 @@ final class ReplayScheduler {
         startedStreams.add(stream);
     }
 
-    boolean hasStartedPage() {
-        return !startedStreams.isEmpty();
+    boolean hasStartedPage(FeedChannel channel) {
+        return startedStreams.stream().anyMatch(stream -> stream.hasStartedPage(channel));
     }
 
     void scheduleRetry() {

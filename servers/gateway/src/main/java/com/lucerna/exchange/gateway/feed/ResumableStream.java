@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway.feed;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class ResumableStream {
 
     /** The events that one channel delivers, collected into blocks. */
     private final class Upstream {
-        final FeedChannel channel;
+        FeedChannel channel;
         boolean isStartPending;
         boolean isStarted;
 
@@ -195,6 +196,10 @@ final class ResumableStream {
     private final EventBacklog backlog;
     private final BlockPublisher publisher;
     private final ReplayScheduler replays;
+    private final PageSources pageSources;
+
+    /** The operators that have not been asked for the page in flight, once the present source has refused it. */
+    private final ArrayDeque<FeedSource> untriedSources = new ArrayDeque<>(0);
 
     /** The cursor after the last live event. It never falls, although a new source may lag behind the previous one. */
     private long liveCursor;
@@ -213,7 +218,7 @@ final class ResumableStream {
             StreamKind kind,
             int key,
             FeedChannel liveChannel,
-            FeedChannel pageChannel,
+            PageSources pageSources,
             BlockPublisher publisher,
             ReplayScheduler replays,
             Runnable onUnused) {
@@ -225,7 +230,8 @@ final class ResumableStream {
         backlog = new EventBacklog(replays.backlogBudget);
         isFills = kind == StreamKind.FILLS;
         live = new Upstream(liveChannel);
-        page = new Upstream(pageChannel);
+        this.pageSources = pageSources;
+        page = new Upstream(pageSources.primaryChannel);
         onChannelOpen(liveChannel);
     }
 
@@ -243,6 +249,8 @@ final class ResumableStream {
     void onChannelOpen(FeedChannel channel) {
         if (channel.equals(live.channel)) {
             live.isStartPending = channel.subscribe(kind, key, liveCursor, resumePosition);
+        } else if (channel.equals(page.channel) && isOnFallback()) {
+            sendFallbackRequest();
         }
     }
 
@@ -255,14 +263,14 @@ final class ResumableStream {
             live.unsubscribe();
             closeIfUnused();
         } else if (channel.equals(page.channel)) {
-            endPage();
+            endOrRetryPage();
         }
     }
 
     /** {@code startCursor} is 0 if the source does not know the stream's sequence number. */
     void onStart(FeedChannel channel, long startCursor, boolean hasGap) {
         Upstream upstream = getUpstream(channel);
-        if (!upstream.isStartPending) {
+        if (!upstream.isStartPending || !channel.equals(upstream.channel)) {
             return;
         }
         upstream.isStartPending = false;
@@ -293,18 +301,56 @@ final class ResumableStream {
         }
     }
 
-    /** A refused page is the only cause of a gap. The source may still hold the events of a later cursor. */
     private void startPage(boolean hasGap) {
-        page.isStarted = true;
-        replays.recordPageStart(this);
-        for (int index = 0; hasGap && index < subscribers.getSize(); index++) {
-            Subscriber subscriber = subscribers.get(index);
-            if (subscriber.cursor != UNKNOWN && subscriber.cursor <= pageStartCursor) {
-                subscriber.cursor = liveCursor;
-                subscriber.sendReply(SubscriptionStatus.GAP);
-            }
+        if (!hasGap) {
+            page.isStarted = true;
+            replays.recordPageStart(this);
+            return;
         }
-        if (hasGap) {
+        if (!isOnFallback()) {
+            untriedSources.addAll(pageSources.listFallbackSources());
+        }
+        tryNextSource();
+    }
+
+    private boolean isOnFallback() {
+        return !page.channel.equals(pageSources.primaryChannel);
+    }
+
+    boolean hasStartedPage(FeedChannel channel) {
+        return page.isStarted && page.channel.equals(channel);
+    }
+
+    /** A page that every operator refuses is the only cause of a gap. They may still hold the events of a later cursor. */
+    private void tryNextSource() {
+        if (pageReader == null || !pageReader.isBehind()) {
+            endPage();
+        } else if (!untriedSources.isEmpty()) {
+            page.unsubscribe();
+            page.channel = pageSources.acquireChannel(untriedSources.removeFirst());
+            sendFallbackRequest();
+        } else {
+            for (int index = 0; index < subscribers.getSize(); index++) {
+                Subscriber subscriber = subscribers.get(index);
+                if (subscriber.cursor != UNKNOWN && subscriber.cursor <= pageStartCursor) {
+                    subscriber.cursor = liveCursor;
+                    subscriber.sendReply(SubscriptionStatus.GAP);
+                }
+            }
+            endPage();
+        }
+    }
+
+    /** If the link is not open yet, {@link #onChannelOpen} repeats this. */
+    private void sendFallbackRequest() {
+        page.isStartPending = page.channel.requestPage(kind, key, pageStartCursor);
+    }
+
+    /** Another operator's page without an event counts as refused, because that operator may lag for good. */
+    private void endOrRetryPage() {
+        if (isOnFallback() && page.cursor <= pageStartCursor) {
+            tryNextSource();
+        } else {
             endPage();
         }
     }
@@ -315,6 +361,8 @@ final class ResumableStream {
             pageReader = null;
             page.isStartPending = false;
             page.unsubscribe();
+            page.channel = pageSources.primaryChannel;
+            untriedSources.clear();
             replays.completePage(reader, /* hasProgress= */ reader.cursor > pageStartCursor);
             closeIfUnused();
         }
@@ -337,7 +385,10 @@ final class ResumableStream {
         if (channel.equals(live.channel)) {
             onNextSequence(sequence);
         }
-        getUpstream(channel).appendEvent(sequence, buffer, offset, length);
+        Upstream upstream = getUpstream(channel);
+        if (channel.equals(upstream.channel)) {
+            upstream.appendEvent(sequence, buffer, offset, length);
+        }
     }
 
     /** Handles the end of a page, or of a range of live fills: {@code channel} has delivered the stream through {@code position}. */
@@ -351,7 +402,7 @@ final class ResumableStream {
         }
         if (upstream.equals(page)) {
             page.publishEvents();
-            endPage();
+            endOrRetryPage();
         }
     }
 

@@ -6,7 +6,6 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.Refusal;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -78,7 +77,6 @@ class DiskStallTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "starved-leader-disconnects", message = "disconnects on starved CPUs")
     void nobodyIsDisconnectedWhileOperatorsWaitForACpu() {
         assertPassesUntraced(createShape(20_000, 16 << 20), simulation -> {
             simulation.waitUntilHealthy();
