@@ -34,7 +34,8 @@ These are first attempts on the code of 74bb24f6. The first two rows had the mac
 | `.ci/run` | **Its timed audit failed:** the first orders were rejected for margin. The set-up had not waited for its deposits to be credited. It now does, and that audit then passed |
 
 In that seed the feed kept advancing. The check places an order at each retry, and from the third retry on the feed was exactly one event behind the read.
-So the check appears to defeat itself when a feed is slower than a read. It is unchanged; it should place an order only while the feed does not advance.
+So the check appears to defeat itself when a feed is slower than a read. The check now gives a feed 500 ms to reach the sequence number of a read before it adds an event, and still requires exactly that number.
+Later changes have altered that seed's run, which passes with either check.
 
 ## Reproductions of the bugs in b9a7f895
 

@@ -60,6 +60,10 @@ public final class Workload {
     private static final int MAX_PENDING_RESTING_ORDERS = 50;
     private static final long STEP_TIMEOUT_MS = 20_000;
     private static final long RETRY_INTERVAL_MS = 20;
+
+    /** The time that a feed gets to reach a read's sequence number, before a new event moves its end. */
+    private static final long MAX_FEED_DELAY_MS = 500;
+
     private static final long LOT_VALUE_PER_TICK = 10_000;
 
     /** The SDK waits 2 s for a silent gateway and 0.8 s for a connection. */
@@ -451,6 +455,10 @@ public final class Workload {
                 Depth depth = waitForReply(reply -> administrator.read(
                         Queries.encodeDepthQuery(marketId, DEPTH_LEVEL_COUNT),
                         (buffer, offset) -> reply.accept(Depth.decode(buffer, offset))));
+                scheduler.runUntil(
+                        () -> traders.stream()
+                                .allMatch(trader -> trader.getMarketSequence(marketId) >= depth.sequence()),
+                        MAX_FEED_DELAY_MS);
                 if (traders.stream().allMatch(trader -> trader.getMarketSequence(marketId) == depth.sequence())) {
                     checks.events.checkFinalDepth(depth, DEPTH_LEVEL_COUNT);
                     return true;
@@ -463,6 +471,7 @@ public final class Workload {
         for (Trader trader : traders) {
             waitUntil("the last event of accountId=" + trader.accountId, () -> {
                 AccountState account = waitForReply(trader::readAccount);
+                scheduler.runUntil(() -> trader.getAccountSequence() >= account.sequence(), MAX_FEED_DELAY_MS);
                 boolean isReceived = trader.getAccountSequence() == account.sequence();
                 if (!isReceived) {
                     trader.placeRestingOrder(_ -> {});
