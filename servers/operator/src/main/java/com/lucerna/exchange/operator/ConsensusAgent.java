@@ -13,6 +13,9 @@ final class ConsensusAgent implements Agent {
     private static final long LINK_CHECK_INTERVAL_NS = NodeHealthMonitor.SAMPLE_INTERVAL_NS;
     private static final long HOUSEKEEPING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** An idle cluster logs an entry more often than this. */
+    private static final long MAX_LOG_AGE_MS = 5_000;
+
     private final ConsensusParts parts;
     private final Histogram cycleNs;
     private Runnable reportUpdater = () -> {};
@@ -107,6 +110,7 @@ final class ConsensusAgent implements Agent {
         parts.peers.maintainLinks(nowNs);
         parts.electability.checkGateways(nowNs);
         parts.stateMonitor.sampleState(nowNs);
+        parts.executionMonitor.sampleProgress(nowNs);
         parts.replica.getSnapshotAligner().releaseSnapshotIfDue(nowNs);
         parts.health.sampleHealth(
                 parts.logSpace.getLevel(),
@@ -128,6 +132,10 @@ final class ConsensusAgent implements Agent {
             if (parts.logSpace.isExhausted()) {
                 parts.catchUp.skipToCheckpoint();
             }
+            parts.snapshots.setLagging(parts.logClock.readSample().wallTimeMs()
+                            - parts.logClock.getClockOffsetMs()
+                            - parts.replica.getSubmittedState().getTimeMs()
+                    > MAX_LOG_AGE_MS);
             parts.pruner.pruneLog();
             parts.coordinator.certifyAbortIfDue();
             reportUpdater.run();

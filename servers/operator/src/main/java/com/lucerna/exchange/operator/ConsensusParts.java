@@ -83,6 +83,7 @@ final class ConsensusParts {
     final PeerProtocol peerProtocol;
     final RaftEvents raftEvents;
     final StateMonitor stateMonitor;
+    final ExecutionMonitor executionMonitor;
     final Electability electability;
     final GatewayReachability gateways;
     final NodeHealthMonitor health;
@@ -124,7 +125,7 @@ final class ConsensusParts {
                 Duration.ofMillis(spec.cluster().electionTimeoutMs()));
         raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, runtime.epochClock(), runtime.random());
         verifier = new OutputVerifier(spec, raft, replica, peers);
-        readmissions = new ReadmissionCheck(spec, raft, log, replica, peers);
+
         restorer = new StateRestorer(
                 spec,
                 raft,
@@ -137,6 +138,7 @@ final class ConsensusParts {
                         spec.cluster().rulesVersion()),
                 engineDecorator,
                 state -> standbys.getArchivePin().isUnarchived(state) || isNeededByArchives(state.getPosition()));
+        readmissions = new ReadmissionCheck(spec, raft, log, replica, restorer, peers);
         backfill = new LogBackfill(log, peers, restorer.getPeerLogs(), clock);
         backfillServer = new BackfillServer(spec.getOperatorCount(), raft, log, peers);
         replica.setBackfill(backfill);
@@ -189,6 +191,7 @@ final class ConsensusParts {
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));
         stateMonitor = new StateMonitor(spec, raft, replica, clock.nanoTime());
+        executionMonitor = new ExecutionMonitor(raft, replica.getProgress(), verifier);
         electability = new Electability(spec, raft, replica, orderPort, stateMonitor, clock.nanoTime());
         pruner = new LogPruner(spec, this, operatorLog.damagedIndexSupplier(), isLogSpaceLow);
         status = new StatusPublisher(spec, this);

@@ -236,7 +236,11 @@ final class OperatorReporter {
         }
         if (raft.isRecovered()) {
             // No archive reports to an operator that recovers.
-            consensus.standbys.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
+            consensus
+                    .standbys
+                    .getArchivePin()
+                    .findAlarm(replica.getProgress().getVerifiedPosition(), clock.nanoTime())
+                    .ifPresent(alarms::add);
         }
         if (raft.isRecovered() && replica.getControlEntries().isActivated()) {
             consensus

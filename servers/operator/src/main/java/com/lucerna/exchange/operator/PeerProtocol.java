@@ -73,9 +73,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     private void sendPeerStatus(int peerId) {
-        NodeHealth health = parts.health.describeHealth(
-                parts.electability.isElectable() && parts.raft.isRecovered() && parts.raft.hasLiveLeader(),
-                parts.logSpace.getLevel());
+        NodeHealth health = parts.health.describeHealth(canTakeOver(), parts.logSpace.getLevel());
 
         LogClock.Sample clocks = parts.logClock.readSample();
         long timeMs = clocks.confirmedTimeMs() == 0 ? clocks.wallTimeMs() : clocks.confirmedTimeMs();
@@ -115,6 +113,15 @@ final class PeerProtocol implements OperatorLink.Handler {
         peerStatusEncoder.secondCopyPosition(secondCopy.position()).secondCopyTimeMs(secondCopy.timeMs());
         parts.witnesses.encodeEntries(peerStatusEncoder);
         parts.peers.sendMessage(peerId, peerStatusEncoder);
+    }
+
+    private boolean canTakeOver() {
+        int linkedCount = spec.getOperatorCount() - Integer.bitCount(getUnusableMask() & ~(1 << spec.operatorId()));
+        return parts.electability.isElectable()
+                && parts.raft.isRecovered()
+                && parts.raft.hasLiveLeader()
+                && linkedCount >= spec.getMajorityCount()
+                && !parts.executionMonitor.isStalled();
     }
 
     private int getUnusableMask() {

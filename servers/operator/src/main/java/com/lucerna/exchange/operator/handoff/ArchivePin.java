@@ -222,11 +222,13 @@ public final class ArchivePin {
                         + " lack earlier entries or run release 4cf8e2c, so they do not count.";
     }
 
-    public Optional<String> findAlarm(long nowNs) {
+    /** An archive gets no entry after {@code verifiedPosition}, so the wait for one is not its fault. */
+    public Optional<String> findAlarm(long verifiedPosition, long nowNs) {
         if (!getWatermark().awaitsArchive()) {
             return Optional.empty();
         }
         return samples.findOverdueSample(watermark, nowNs)
+                .filter(sample -> sample.position() <= verifiedPosition)
                 .map(sample -> ALARM_PREFIX + sample.describeDelay(nowNs)
                         + "; the log is kept, withdrawals wait, and orders are refused once the log is full. Start the archive. Only if its disk is lost for good, accept a hole in the history with '"
                         + DECLARATION_COMMAND + "'." + describeRejection());

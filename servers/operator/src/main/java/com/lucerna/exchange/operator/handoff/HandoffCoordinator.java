@@ -144,6 +144,11 @@ public final class HandoffCoordinator implements EpochEnder {
         if (sealTerm != raft.getTerm()) {
             return appendAbort("the leader changed after SEAL");
         }
+        if (state.getPlan().adoptsState()
+                && replica.getSnapshotAligner().isMajorityRuledOut(state.getPosition(), nowNs)) {
+            return appendAbort(
+                    "the previous snapshot was still being saved at SEAL, so there is no checkpoint to adopt");
+        }
         StandbyProgress report = standbys.findReadyReport(state.getPlan());
         if (report != null
                 && report.verifiedPosition == state.getPosition()

@@ -27,6 +27,7 @@ public final class GatewayReachability {
         private long lastReachedNs;
         private long lastControlReplyNs;
         private int unusableMask;
+        private boolean isExcluded;
 
         private Connection(long nowNs) {
             lastFrameNs = nowNs;
@@ -56,6 +57,10 @@ public final class GatewayReachability {
 
         public long getBaseRoundTripNs() {
             return probe.getBaseRoundTripNs();
+        }
+
+        public void setExcluded(boolean isGatewayExcluded) {
+            isExcluded = isGatewayExcluded;
         }
 
         public void recordControlReply() {
@@ -105,18 +110,25 @@ public final class GatewayReachability {
         return connection;
     }
 
+    /** Excluded gateways count only beside a witness: alone they serve nobody, and cannot be readmitted. */
     public void sampleConnections(long nowNs) {
         sampleNs = nowNs;
+        boolean isWitnessReached = false;
         reachedCount = 0;
         stableCount = 0;
         for (Connection connection : connections) {
             if (connection.isReached(nowNs)) {
                 connection.lastReachedNs = nowNs;
+                isWitnessReached |= !connection.isExcluded;
                 delaysNs[reachedCount++] = connection.probe.hasReply() ? connection.probe.getDelayNs(nowNs) : 0;
                 stableCount += nowNs - connection.lastUnreachedNs >= STABLE_NS ? 1 : 0;
             } else {
                 connection.lastUnreachedNs = nowNs;
             }
+        }
+        if (!isWitnessReached) {
+            reachedCount = 0;
+            stableCount = 0;
         }
         Arrays.sort(delaysNs, 0, reachedCount);
     }

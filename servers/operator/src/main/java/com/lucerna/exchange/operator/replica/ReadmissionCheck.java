@@ -40,11 +40,12 @@ public final class ReadmissionCheck {
     private final Int2ObjectHashMap<Query> queriesByOperatorId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Reply> repliesByOperatorId = new Int2ObjectHashMap<>();
 
-    public ReadmissionCheck(OperatorSpec spec, RaftNode raft, RaftLog log, Replica replica, PeerLinks peers) {
+    public ReadmissionCheck(
+            OperatorSpec spec, RaftNode raft, RaftLog log, Replica replica, StateRestorer restorer, PeerLinks peers) {
         operatorId = spec.operatorId();
         this.raft = raft;
         this.peers = peers;
-        scanner = new WitnessSetScanner(log, replica);
+        scanner = new WitnessSetScanner(log, replica, restorer);
         acceptsQueries = new boolean[spec.getOperatorCount()];
     }
 

@@ -84,9 +84,10 @@ public final class SnapshotAligner {
         }
     }
 
-    private boolean isMajorityRuledOut(long position, long nowNs) {
-        int skipCount = 0;
-        int signerCount = 1;
+    /** Returns whether so many operators have skipped the snapshot at {@code position} that it cannot be certified. */
+    public boolean isMajorityRuledOut(long position, long nowNs) {
+        int skipCount = skippedPosition == position ? 1 : 0;
+        int signerCount = 1 - skipCount;
         for (PeerReport report : peerReports) {
             if (report == null || nowNs - report.timeNs() >= REPORT_TIMEOUT_NS) {
                 continue;

@@ -205,6 +205,12 @@ public final class StateRestorer {
         return isAwaitingLog;
     }
 
+    /** Returns the snapshot of {@link #isAwaitingLog}, or null. */
+    @Nullable
+    RestoredEpoch findSnapshotAwaitingLog() {
+        return isAwaitingLog && restore != null ? restore.join().orElse(null) : null;
+    }
+
     private void checkState(long nowNs) {
         long outvotedEpoch = snapshots.getStatus().outvotedEpoch();
         if (outvotedEpoch > replica.getBaseEpoch()) {

@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.protocol.ExclusionRecord;
+import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.util.ArrayList;
@@ -21,13 +22,15 @@ final class WitnessSetScanner {
 
     private final RaftLog log;
     private final Replica replica;
+    private final StateRestorer restorer;
     private final LogEntry entry = new LogEntry();
     private final List<LoggedSet> loggedSets = new ArrayList<>();
     private @Nullable LogReader reader;
     private long scannedTerm;
     private long scannedIndex = -1;
 
-    WitnessSetScanner(RaftLog log, Replica replica) {
+    WitnessSetScanner(RaftLog log, Replica replica, StateRestorer restorer) {
+        this.restorer = restorer;
         this.log = log;
         this.replica = replica;
     }
@@ -35,6 +38,16 @@ final class WitnessSetScanner {
     /** Reads further entries, and returns their count. */
     int scanEntries() {
         long submittedIndex = replica.getProgress().getSubmittedIndex();
+        RestoredEpoch snapshot = findSupersedingSnapshot();
+        if (snapshot != null) {
+            scannedIndex = -1;
+            loggedSets.clear();
+            loggedSets.add(new LoggedSet(
+                    snapshot.address().term(),
+                    snapshot.address().index(),
+                    snapshot.cluster().copyState().getExcludedGateways()));
+            return 0;
+        }
         if (!replica.isLoaded() || submittedIndex < log.getBaseIndex() || submittedIndex > log.getLastIndex()) {
             return 0;
         }
@@ -69,6 +82,12 @@ final class WitnessSetScanner {
         return entryCount;
     }
 
+    /** Returns a snapshot that is later than the whole log, and whose installation waits for a leader and thus for this scan. */
+    private @Nullable RestoredEpoch findSupersedingSnapshot() {
+        RestoredEpoch snapshot = restorer.findSnapshotAwaitingLog();
+        return snapshot != null && snapshot.address().term() >= log.getTerm(log.getLastIndex()) ? snapshot : null;
+    }
+
     /** Returns false after a truncation or a pruning of the last scanned entry. */
     private boolean isScanValid() {
         return scannedIndex >= log.getBaseIndex()
@@ -77,14 +96,19 @@ final class WitnessSetScanner {
     }
 
     boolean isScanComplete() {
-        return log.getLastIndex() == 0 || (scannedIndex == log.getLastIndex() && isScanValid());
+        return log.getLastIndex() == 0
+                || findSupersedingSnapshot() != null
+                || (scannedIndex == log.getLastIndex() && isScanValid());
     }
 
     /** Returns the gateways that any scanned set after the entry at {@code (term, index)} admits. */
     Set<Integer> listAdmittedGateways(long term, long index) {
         var admitted = new BitSet();
         for (LoggedSet logged : loggedSets) {
-            if (logged.term() > term || (logged.term() == term && logged.index() > index)) {
+            // An inherited record has term 0, and no known order with the source cluster's snapshot.
+            if (logged.term() > term
+                    || (logged.term() == term && logged.index() > index)
+                    || (term == 0 && log.getLastIndex() > 0)) {
                 var members = new BitSet();
                 members.set(0, ExclusionRecord.MASK_BYTES * Byte.SIZE);
                 logged.excludedGateways().forEach(members::clear);

@@ -214,6 +214,7 @@ public final class OrderPort extends FrameListener {
 
     private void sendStatusWithProbe(Shard shard) {
         if (shard.link != null && shard.reach != null) {
+            shard.reach.setExcluded(shard.isExcluded);
             sendStatus(shard.link, shard.reach.startProbe());
         }
     }

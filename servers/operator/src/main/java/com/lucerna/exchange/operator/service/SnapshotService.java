@@ -44,6 +44,9 @@ public interface SnapshotService {
     /** Reports whether the log takes no further entries, so that this operator cannot reach a registered epoch. */
     void setLogFull(boolean isFull);
 
+    /** Reports whether the committed log ends seconds before the present time, so that the cluster may have ended later epochs. */
+    void setLagging(boolean isLagging);
+
     /**
      * Abandons any save or earlier request, and restores the newest acceptable snapshot that a majority signed: a
      * local one if possible, otherwise one fetched from the peers or, in a cluster that has none, from the source

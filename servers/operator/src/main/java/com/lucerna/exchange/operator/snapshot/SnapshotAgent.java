@@ -86,6 +86,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final AtomicLong signablePosition = new AtomicLong();
     private final AtomicLong endedEpoch = new AtomicLong();
     private volatile boolean isLogFull;
+    private volatile boolean isLagging;
     private final AtomicLong logIdleSinceNs = new AtomicLong(NOT_IDLE);
     private final AtomicBoolean isSaveUrgent = new AtomicBoolean();
     private volatile SnapshotStatus status = SnapshotStatus.EMPTY;
@@ -185,6 +186,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     @Override
     public void setLogFull(boolean isFull) {
         isLogFull = isFull;
+    }
+
+    @Override
+    public void setLagging(boolean isNowLagging) {
+        isLagging = isNowLagging;
     }
 
     @Override
@@ -399,7 +405,8 @@ public final class SnapshotAgent implements Agent, SnapshotService {
                     certifier,
                     signablePosition.getAcquire(),
                     endedEpoch.getAcquire(),
-                    restorer.isRestoring() || isLogFull);
+                    restorer.isRestoring() || isLogFull,
+                    isLagging);
             server.publishSummary(certifier.createSummary(saver.listPartialSnapshots()));
             publishStatus();
         }

@@ -63,7 +63,7 @@ class ArchivePinTest {
         pin.sampleState(2, 8, 0, 8, 0);
 
         assertThat(pin.isPinning(1)).isFalse();
-        assertThat(pin.findAlarm(100 * SECOND_NS)).isEmpty();
+        assertThat(pin.findAlarm(Long.MAX_VALUE, 100 * SECOND_NS)).isEmpty();
         pin.enablePin();
         assertThat(pin.isPinning(1)).isTrue();
     }
@@ -149,7 +149,8 @@ class ArchivePinTest {
                     .forEach(position -> each.sampleState(position / 10, position, 0, position, position * SECOND_NS));
             each.recordReport(createReport(100, firstPosition, continuousPosition));
             assertThat(each.isPinning(2)).isTrue();
-            assertThat(each.findAlarm(100 * SECOND_NS).orElseThrow()).contains("do not count");
+            assertThat(each.findAlarm(Long.MAX_VALUE, 100 * SECOND_NS).orElseThrow())
+                    .contains("do not count");
 
             each.declareArchivesLost();
             each.recordReport(createReport(100, firstPosition, continuousPosition));
@@ -184,7 +185,7 @@ class ArchivePinTest {
             each.recordReport(createReport(20, 1, 1));
             each.recordEpochEnd(85, 0);
             assertThat(each.isUnarchived(85)).isFalse();
-            assertThat(each.findAlarm(100 * SECOND_NS)).isEmpty();
+            assertThat(each.findAlarm(Long.MAX_VALUE, 100 * SECOND_NS)).isEmpty();
             each.recordReport(createReport(100, 1, 81));
             assertThat(each.getPrunableIndex()).isEqualTo(90);
         }
@@ -308,7 +309,7 @@ class ArchivePinTest {
 
         assertThat(pin.getPrunableIndex()).isEqualTo(40);
         assertThat(pin.isUnarchived(70)).isTrue();
-        assertThat(pin.findAlarm(100 * SECOND_NS).orElseThrow()).contains("position=70");
+        assertThat(pin.findAlarm(Long.MAX_VALUE, 100 * SECOND_NS).orElseThrow()).contains("position=70");
         pin.recordReport(new ArchiveSlot(0, 1, 1, 75, 2_100));
         assertThat(pin.getPrunableIndex()).isEqualTo(70);
     }
@@ -352,9 +353,12 @@ class ArchivePinTest {
         pin.enablePin();
         pin.sampleState(2, 8, 0, 8, 0);
 
-        assertThat(pin.findAlarm(14 * SECOND_NS)).isEmpty();
-        assertThat(pin.findAlarm(16 * SECOND_NS).orElseThrow()).contains("position=8 after delayS=16");
+        assertThat(pin.findAlarm(Long.MAX_VALUE, 14 * SECOND_NS)).isEmpty();
+        assertThat(pin.findAlarm(7, 16 * SECOND_NS))
+                .as("the alarm for an unverified entry")
+                .isEmpty();
+        assertThat(pin.findAlarm(Long.MAX_VALUE, 16 * SECOND_NS).orElseThrow()).contains("position=8 after delayS=16");
         pin.recordReport(createReport(8, 1, 1));
-        assertThat(pin.findAlarm(16 * SECOND_NS)).isEmpty();
+        assertThat(pin.findAlarm(Long.MAX_VALUE, 16 * SECOND_NS)).isEmpty();
     }
 }

@@ -32,7 +32,7 @@ class EarlierReleaseArchiveTest {
         pin.recordReportWithoutStart(0, 30, 0, isStandby);
 
         assertThat(pin.isUnarchived(30)).isEqualTo(!isStandby);
-        assertThat(pin.findAlarm(Long.MAX_VALUE)
+        assertThat(pin.findAlarm(Long.MAX_VALUE, Long.MAX_VALUE)
                         .filter(alarm -> alarm.contains("4cf8e2c"))
                         .isPresent())
                 .isEqualTo(!isStandby);

@@ -27,7 +27,7 @@ class CheckpointAlarmTest {
         cluster.completeEpoch(1);
         registerForgedCheckpoint(1001);
         cluster.runFor(12_000);
-        assertAllReport("epoch=1001, which this operator has not reached");
+        assertAllReport("CRITICAL: a checkpoint is registered for epoch=1001, which this operator has not reached");
     }
 
     @Test

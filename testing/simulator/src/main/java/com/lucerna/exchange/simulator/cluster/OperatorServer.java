@@ -34,6 +34,7 @@ import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -61,6 +62,7 @@ public final class OperatorServer extends Server {
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
 
     private boolean isRegistryCut;
+    private boolean isEngineStalled;
     private long durableIndex;
     private long checkedCommitIndex;
     private long maxLogFreeBytes = Long.MAX_VALUE;
@@ -147,6 +149,7 @@ public final class OperatorServer extends Server {
             switch (role) {
                 case SNAPSHOT -> process.addBlockingAgent(agent, () -> drawSyncNs(extraSnapshotSyncNs));
                 case REGISTRY -> process.addBlockingAgent(agent, this::drawRegistryCallNs);
+                case ENGINE -> process.addBlockingAgent(agent, () -> isEngineStalled ? TimeUnit.HOURS.toNanos(1) : 0);
                 case MEMORY -> {}
                 default -> process.addAgent(agent);
             }
@@ -157,6 +160,16 @@ public final class OperatorServer extends Server {
 
     private long drawSyncNs(long extraSyncNs) {
         return 1 + scheduler.getRandom().nextLong(2 * (environment.shape().syncNs() + extraSyncNs));
+    }
+
+    /** Stops the engine's thread alone, until the returned action runs. */
+    public Runnable stallEngine() {
+        isEngineStalled = true;
+        Runnable endStall = beginStall();
+        return () -> {
+            isEngineStalled = false;
+            endStall.run();
+        };
     }
 
     public Runnable cutRegistryLink() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +82,29 @@ class AdoptionTest {
             upgrade.blue.getOperators().forEach(OperatorServer::declareArchivesLost);
             assertThat(upgrade.waitForOutcome()).isFalse();
             upgrade.finish(false);
+        });
+    }
+
+    @Test
+    void blueAbortsAtOnceIfItCannotSaveTheLastSnapshot() {
+        assertPasses(3, 2_000, simulation -> {
+            simulation.workload.setTrading(true);
+            var upgrade = new Upgrade(simulation, 3, /* adoptsState= */ true);
+            upgrade.startGreen();
+            upgrade.announce();
+            Runnable repairDisks = Scripts.injectOnAll(simulation, operator -> operator.slowDisks(0, 3_600_000));
+            simulation.environment.checks().gaps.restartMeasurement();
+            upgrade.runToStep(Upgrade.Step.BLUE_SEALED);
+            simulation.runForMs(100);
+            repairDisks.run();
+            simulation.runForMs(2_000);
+
+            assertThat(simulation.environment.checks().gaps.getMaxGapMs()).isLessThan(1_000);
+            assertThat(upgrade.waitForOutcome()).isFalse();
+            upgrade.waitUntilReady();
+            upgrade.announceAgain();
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            upgrade.finish(true);
         });
     }
 }

@@ -4,8 +4,6 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntrac
 import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
 import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
 import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
-import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
-import static com.lucerna.exchange.simulator.scenario.Scripts.listHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
@@ -18,26 +16,6 @@ import org.junit.jupiter.api.Test;
 /** Expected failures of a cluster's availability and alarms. */
 class OpenClusterBugTest {
     private static final Shape SHAPE = Sites.extendShape(createShape(2_000, 16 << 20));
-
-    @Test
-    @ExpectedFailure(bug = "r6-k27-cut-off-operator-raises-critical-alarm", message = "alarms of the cut-off operator")
-    void cutOffOperatorRaisesNoCriticalAlarm() {
-        assertPassesUntraced(SHAPE, simulation -> {
-            simulation.waitUntilHealthy();
-            OperatorServer follower = listFollowers(simulation).getFirst();
-            Runnable heal = simulation.injector.partitionHosts(
-                    List.of(follower.getHost()),
-                    listHosts(simulation.getActiveCluster().getOperators().stream()
-                            .filter(operator -> !operator.equals(follower))
-                            .toList()));
-            simulation.runForMs(20_000);
-
-            assertThat(follower.createReport().alarms())
-                    .as("alarms of the cut-off operator")
-                    .noneMatch(alarm -> alarm.startsWith("CRITICAL"));
-            heal.run();
-        });
-    }
 
     @Test
     @ExpectedFailure(bug = "r6-k30-exception-outside-a-request", message = "acknowledgments after the fault")

@@ -25,6 +25,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In each test, gateway 0 is silent for long enough to be excluded from the witnesses. */
 class WitnessSetTest {
@@ -140,6 +141,28 @@ class WitnessSetTest {
 
             assertThat(Scripts.getLeader(simulation)).isEqualTo(successor);
             assertThat(successor.createReport().alarms()).anyMatch(alarm -> alarm.startsWith("gateway-0"));
+            startGateway.run();
+        });
+    }
+
+    /** It keeps its peer's later snapshot uninstalled until a leader has sent the entries that no archive has. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void operatorThatAwaitsTheLogDoesNotBlockARecovery(boolean hasStoppedAfterExclusion) {
+        assertPasses(3, simulation -> {
+            simulation.getActiveCluster().getOperators().forEach(OperatorServer::expectArchive);
+            List<OperatorServer> followers = Scripts.listFollowers(simulation);
+            OperatorServer leader = Scripts.getLeader(simulation);
+            Runnable startGateway = simulation.gateways.getFirst().kill();
+            simulation.runForMs(hasStoppedAfterExclusion ? Sites.EXCLUSION_DELAY_MS : 2_500);
+            Runnable startLagging = followers.getFirst().kill();
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS + 4_000);
+            Runnable startThird = followers.getLast().kill();
+            leader.kill().run();
+            startLagging.run();
+
+            assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
+            startThird.run();
             startGateway.run();
         });
     }

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointAuditor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointAuditor.class);
     static final int MAX_HISTORY_LENGTH = 64;
+    private static final String CRITICAL_PREFIX = "CRITICAL: ";
 
     /** The time that a lagging operator has to reach a registered epoch. */
     private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(10);
@@ -60,6 +61,7 @@ public final class CheckpointAuditor {
     private final NavigableMap<Long, Registration> registrations = new TreeMap<>();
     private long reachedEpoch;
     private long lastRestoreNs;
+    private long lastLagNs;
     private long contradictedEpoch;
     private volatile List<String> alarms = List.of();
 
@@ -67,10 +69,13 @@ public final class CheckpointAuditor {
         this.generation = generation;
         this.clock = clock;
         lastRestoreNs = clock.nanoTime();
+        lastLagNs = lastRestoreNs;
         metrics.registerGauge(
                 "uncomputed_checkpoint_alarms",
                 "Above 0 if the registry holds a checkpoint that this operator did not compute",
-                () -> alarms.size());
+                () -> alarms.stream()
+                        .filter(alarm -> alarm.startsWith(CRITICAL_PREFIX))
+                        .count());
     }
 
     public List<String> listAlarms() {
@@ -93,8 +98,13 @@ public final class CheckpointAuditor {
      * Compares both histories. A majority has verified this operator's output up to {@code verifiedPosition}, and its log has ended {@code endedEpoch}.
      *
      * @param isRestoring whether it loads a snapshot, or must do so because its log is full
+     * @param isLagging whether its log ends in the past, so that a later epoch may be true
      */
-    public void updateAlarms(Certifier certifier, long verifiedPosition, long endedEpoch, boolean isRestoring) {
+    public void updateAlarms(
+            Certifier certifier, long verifiedPosition, long endedEpoch, boolean isRestoring, boolean isLagging) {
+        if (isLagging) {
+            lastLagNs = clock.nanoTime();
+        }
         if (isRestoring) {
             lastRestoreNs = clock.nanoTime();
         }
@@ -134,11 +144,14 @@ public final class CheckpointAuditor {
     private void publishAlarms(long unreachedEpoch) {
         List<String> current = new ArrayList<>();
         if (contradictedEpoch != 0) {
-            current.add("CRITICAL: the registered checkpoint of epoch=" + contradictedEpoch
+            current.add(CRITICAL_PREFIX + "the registered checkpoint of epoch=" + contradictedEpoch
                     + " differs from what this operator computed.");
         }
         if (unreachedEpoch != 0) {
-            current.add("CRITICAL: a checkpoint is registered for epoch=" + unreachedEpoch
+            // A dishonest majority can cause the lag, so it only lowers the severity.
+            String prefix =
+                    clock.nanoTime() - lastLagNs > MAX_LAG_NS ? CRITICAL_PREFIX : "This operator lags or is cut off: ";
+            current.add(prefix + "a checkpoint is registered for epoch=" + unreachedEpoch
                     + ", which this operator has not reached.");
         }
         if (!current.equals(alarms)) {
