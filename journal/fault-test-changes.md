@@ -358,3 +358,14 @@ Models that wrote none of them read the changed tests of the first fixes. Their 
 
 A further model read the repairs of the hole, replica and first-id tests, and found none weaker. Nobody has read the other repairs,
 or the two exit codes in `FatalInputRunbookTest` that changed with the fix of `reject-input`.
+
+## Distant sites, pages and full shards
+
+Nobody else has read these changes yet.
+
+| Change | Reason |
+| --- | --- |
+| The simulator's final check gives a feed 500 ms to reach a read's sequence number before it adds an event | It moved the end of a feed that was slower than a read. It still requires exactly that number |
+| `upgradeCommitsBetweenDistantSites` waits after it separates the sites | The estimate of an open link's distance rises by 5 ms a second. It now also checks three distances, the gap and the refusals |
+| Two tests of gaps in `FeedTest` remove the events from every operator, and `FeedContinuityTest` counts the subscriptions of all | A gateway now asks them all |
+| `FullShardTest` expects `UNAVAILABLE` and no input for the largest owner's login | It had asserted the close that cancelled orders |
