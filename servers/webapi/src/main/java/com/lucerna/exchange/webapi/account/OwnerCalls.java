@@ -62,21 +62,33 @@ final class OwnerCalls {
         }
         long nonce = parameters.getLong("nonce");
         var signature = new Ed25519Signature(parameters.getSignature("ownerSignature"));
-        return account.getPublicKey().thenCompose(key -> {
-            Function<OwnerRequest, CompletableFuture<CommandResult>> submitter = attempt -> submitCommand(
-                    account,
-                    ticket,
-                    attempt.encodeCommand(key.exchangeId(), key.keyId(), key.publicKey(), nonce, _ -> signature));
-            // Rules before version 6 reject the id, which is not signed. Without it, the nonce identifies a repeat.
-            return submitter
-                    .apply(request)
-                    .thenCompose(result -> result.code() == ResultCode.MALFORMED
-                                    && !request.clientTransferId().isEmpty()
-                            ? submitter.apply(OwnerRequest.transferCash(
-                                    request.accountId(), request.targetId(), request.amount()))
-                            : CompletableFuture.completedFuture(result))
-                    .thenApply(OwnerCalls::checkResult);
-        });
+        CompletableFuture<Boolean> maySubmitTwice = request.clientTransferId().isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : hasPermanentIds(account).thenApply(isPermanent -> !isPermanent);
+        return maySubmitTwice
+                .thenCompose(mustHold -> {
+                    if (mustHold) {
+                        ticket.holdLaterCalls();
+                    }
+                    return account.getPublicKey();
+                })
+                .thenCompose(key -> {
+                    Function<OwnerRequest, CompletableFuture<CommandResult>> submitter = attempt -> submitCommand(
+                            account,
+                            ticket,
+                            attempt.encodeCommand(
+                                    key.exchangeId(), key.keyId(), key.publicKey(), nonce, _ -> signature));
+                    // Rules before version 6 reject the id, which is not signed. Without it, the nonce identifies a
+                    // repeat.
+                    return submitter
+                            .apply(request)
+                            .thenCompose(result -> result.code() == ResultCode.MALFORMED
+                                            && !request.clientTransferId().isEmpty()
+                                    ? submitter.apply(OwnerRequest.transferCash(
+                                            request.accountId(), request.targetId(), request.amount()))
+                                    : CompletableFuture.completedFuture(result))
+                            .thenApply(OwnerCalls::checkResult);
+                });
     }
 
     static CompletableFuture<CommandResult> executeTransfer(

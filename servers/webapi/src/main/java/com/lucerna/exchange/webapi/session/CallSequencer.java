@@ -74,6 +74,7 @@ public final class CallSequencer {
         private final StepQueue.Step result;
         private final CompletableFuture<Boolean> nextCallAdded;
         private Runnable submitCheck = () -> {};
+        private boolean holdsLaterCalls;
 
         private Ticket(
                 CallTimeouts timeouts,
@@ -91,6 +92,11 @@ public final class CallSequencer {
             submitCheck = check;
         }
 
+        /** Makes later calls wait until {@link #release}, for a call that may submit again after a result. */
+        public void holdLaterCalls() {
+            holdsLaterCalls = true;
+        }
+
         /** Runs {@code submitter}, which must submit all of the call's commands before it returns, after the earlier calls' own. */
         public <T> CompletableFuture<T> submitInOrder(Supplier<CompletableFuture<T>> submitter) {
             return waitForEarlierSubmissions().thenCompose(_ -> {
@@ -100,7 +106,9 @@ public final class CallSequencer {
                         return submitter.get();
                     });
                 } finally {
-                    submission.markDone();
+                    if (!holdsLaterCalls) {
+                        submission.markDone();
+                    }
                 }
             });
         }

@@ -52,6 +52,9 @@ final class ScriptedOrders {
     /** Each command that took effect, as its verb and the order's client order id. */
     final List<String> effects = new CopyOnWriteArrayList<>();
 
+    /** The nonce of each owner request that executed. */
+    final List<Long> ownerNonces = new CopyOnWriteArrayList<>();
+
     volatile int rulesVersion = 4;
     volatile boolean hasTradeScope = true;
     volatile Runnable queryListener = () -> {};
@@ -130,6 +133,8 @@ final class ScriptedOrders {
                         && wrapDecoder(new OwnerRequestDecoder(), frame, offset).clientTransferIdLength() > 0) {
                     result.code(ResultCode.MALFORMED);
                 } else {
+                    ownerNonces.add(wrapDecoder(new OwnerRequestDecoder(), frame, offset)
+                            .nonce());
                     result.value(CREATED_KEY_ID);
                 }
             }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.PublicKeyQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.PublicKeyReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +38,7 @@ class TransferReplayTest {
     }
 
     @Test
-    void forwardsAnOwnerTransferWithAClientId() throws Exception {
+    void executesAnOwnersTransferBeforeTheNextCallOfItsConnection() throws Exception {
         orders.rulesVersion = 5;
         ApiKey ownerKey = ApiKey.derive(WebFixture.MASTER_SECRET, Limits.FIRST_OWNER_KEY_ID);
         byte[] exchangeId = "test".getBytes(UTF_8);
@@ -69,5 +70,19 @@ class TransferReplayTest {
         } while (response.status() == 503);
 
         assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
+
+        orders.ownerNonces.clear();
+        fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
+        String nextRequest = fixture.signRequest(
+                        ownerKey,
+                        "POST",
+                        "v1/sub-account/universalTransfer",
+                        "fromAccountType=USDT_FUTURE&toAccountType=USDT_FUTURE&asset=USDT&amount=1&nonce=2&ownerSignature="
+                                + "A".repeat(86))
+                .replace("/fapi/", "/sapi/");
+        connection.sendRequests(request, nextRequest);
+
+        assertThat(connection.readStatuses(2)).containsOnly(200);
+        assertThat(orders.ownerNonces).containsExactly(1L, 2L);
     }
 }
