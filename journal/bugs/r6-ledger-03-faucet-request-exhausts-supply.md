@@ -1,6 +1,6 @@
 # One unsigned funding took a faucet exchange's whole supply
 
-State: open, for 32 requests.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -9,7 +9,10 @@ State: open, for 32 requests.
 **Cause.** Only the web API enforced `maxFaucetAmount`. With a faucet, `wallet --fund` never signed.
 
 **Fix.** The registry enforces `maxFaucetAmount` for an owner key, and the web API's own check is deleted. An unsigned `POST fundings` creates at most 2^53 units, and the faucet stops at half of the supply. `wallet --fund` signs if the administrator's key is on its host.
+`POST fundings` funds whole test populations, so its limit is far above `maxFaucetAmount`, and 32 such requests still closed the faucet. They now stop at a quarter of the supply. The second quarter is for fundings up to `maxFaucetAmount`.
 
-**Cost.** `POST fundings` funds whole test populations, so its limit is far above `maxFaucetAmount`. 32 such requests still close the faucet, after which only the administrator can fund.
+**Limit.** About 144,000 of those close it. No rule can prevent that: the supply is finite, and a faucet's callers are anonymous and choose their keys, so one caller's requests are the same as those of 144,000 traders.
 
-**Test.** `OwnerWalletTest.faucetLimitsEachRequestAndLeavesHalfOfTheSupplyToTheAdministrator`. `oneCallerCannotCloseTheFaucet` is an expected failure for the rest.
+**Cost.** Large unsigned fundings end at half of their earlier total.
+
+**Tests.** `OwnerWalletTest.faucetLimitsEachRequestAndLeavesHalfOfTheSupplyToTheAdministrator` and `oneCallerCannotCloseTheFaucet`.

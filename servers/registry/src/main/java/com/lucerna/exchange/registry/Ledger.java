@@ -39,6 +39,9 @@ final class Ledger {
     /** The rest of the supply is the administrator's. */
     static final long MAX_FAUCET_TOTAL = MAX_TOTAL / 2;
 
+    /** Unsigned fundings above the limit for one owner key end here, so that a few of them cannot close the faucet to traders. */
+    static final long MAX_LARGE_FAUCET_TOTAL = MAX_FAUCET_TOTAL / 2;
+
     /** One request funds all accounts of a test population, so this is far above the limit for one owner key. */
     static final long MAX_UNSIGNED_FUNDING = 1L << 53;
 
@@ -287,11 +290,13 @@ final class Ledger {
         long earlierTotal = getMintedTotal();
         applyGrants(grants);
         if (signature == null) {
-            checkRange("the sum of an unsigned funding", getMintedTotal() - earlierTotal, 0, MAX_UNSIGNED_FUNDING);
-            if (getMintedTotal() > MAX_FAUCET_TOTAL) {
+            long amount = getMintedTotal() - earlierTotal;
+            checkRange("the sum of an unsigned funding", amount, 0, MAX_UNSIGNED_FUNDING);
+            long maxTotal = amount > OwnerFundingRequest.MAX_FAUCET_AMOUNT ? MAX_LARGE_FAUCET_TOTAL : MAX_FAUCET_TOTAL;
+            if (getMintedTotal() > maxTotal) {
                 throw new RegistryRefusalException(
                         RefusalCode.SUPPLY_LIMIT,
-                        "the faucet creates no money beyond mintedTotal=" + MAX_FAUCET_TOTAL
+                        "the faucet creates no amount=" + amount + " beyond mintedTotal=" + maxTotal
                                 + "; this funding needs the administrator's signature");
             }
         }

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
@@ -196,9 +195,16 @@ class OwnerWalletTest {
                     RefusalCode.INVALID_REQUEST,
                     () -> faucet.fundAccounts(
                             FundingRequest.createFaucetRequest(0, List.of(largest, new Grant(8, 0, 1)))));
-            for (int requestId = 1; requestId <= Ledger.MAX_FAUCET_TOTAL / Ledger.MAX_UNSIGNED_FUNDING; requestId++) {
+            for (int requestId = 1;
+                    requestId <= Ledger.MAX_LARGE_FAUCET_TOTAL / Ledger.MAX_UNSIGNED_FUNDING;
+                    requestId++) {
                 faucet.fundAccounts(FundingRequest.createFaucetRequest(requestId, List.of(largest)));
             }
+            assertRefused(
+                    RefusalCode.SUPPLY_LIMIT,
+                    () -> faucet.fundAccounts(FundingRequest.createFaucetRequest(0, List.of(largest))));
+            var rest = new Grant(7, Ledger.MAX_FAUCET_TOTAL - Ledger.MAX_LARGE_FAUCET_TOTAL, 0);
+            faucet.fundAccounts(FundingRequest.createSignedRequest(EXCHANGE_ID, -1, List.of(rest), ADMINISTRATOR_KEY));
 
             assertRefused(
                     RefusalCode.SUPPLY_LIMIT,
@@ -208,7 +214,6 @@ class OwnerWalletTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ledger-03-faucet-request-exhausts-supply", message = "the next trader's funding")
     void oneCallerCannotCloseTheFaucet() {
         try (SqliteRegistry faucet = SqliteRegistry.createInMemory(RegistryFixture.GENESIS)) {
             for (int requestId = 1; requestId <= 32; requestId++) {
