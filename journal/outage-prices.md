@@ -27,6 +27,20 @@ It also delays the stops and withdrawals of that market's holders. Gains stay he
 
 Settlements at the administrator's prices mix old and new prices too, but not within a grace period. `settle-market` now takes all markets in one input.
 
+## Rules version 6
+
+The pause [delayed every market](bugs/r6-k13-missing-price-delays-all-stops.md), and its end [exposed hedged accounts](bugs/r6-k04-stale-mark-liquidates-hedged-account.md). Now each account is judged by its own stale notional N, of a gross notional G.
+The table compares credits for N before a liquidation, on paper.
+
+| Credit | Verdict |
+| --- | --- |
+| Unlimited | One halted lot makes an account immune |
+| N | Two colluders open N with full collateral and 25 N in a live market. At a maintenance rate of 2%, a move of 8% leaves a deficit of N / 2, without any gap. Used only in the grace period, in which version 5 liquidated nobody |
+| N * N / G | To use it, an account with full collateral must lose N, which takes a move x above N / G. So the deficit is below x * N, which the stale position could have caused itself. An even hedge survives a move of 50% |
+| That, only against opposite positions, and up to what the indexes have cost them | Chosen. An account that is long in both markets is liquidated at once, and steering the funding or the basis gains no credit |
+
+A haircut that only skipped provisional gains would move a large holder's share to the small winners. One that always waited would let one halted lot hold everybody's gains. So it waits from a sixteenth on.
+
 ## Funding
 
 An outage across a funding time dropped that interval's funding, because the first batch found the index stale. `FundingOutageScenarioTest` confirmed it.

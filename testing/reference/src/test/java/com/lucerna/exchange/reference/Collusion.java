@@ -49,6 +49,7 @@ final class Collusion implements AutoCloseable {
 
     private final boolean actsDuringGrace;
     private final boolean usesQuotes;
+    private final boolean defersStaleDeficits;
     private final Draws draws;
     private final ExchangeDriver driver;
     private final HaircutAuditor haircutAuditor;
@@ -62,6 +63,7 @@ final class Collusion implements AutoCloseable {
     Collusion(long seed, int rulesVersion, boolean actsDuringGrace) {
         this.actsDuringGrace = actsDuringGrace;
         usesQuotes = seed >= MAKER_SEED_OFFSET && rulesVersion >= RulesVersion.V5;
+        defersStaleDeficits = rulesVersion >= RulesVersion.V6;
         draws = new Draws(seed);
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
         executor.setRulesVersion(rulesVersion);
@@ -317,14 +319,29 @@ final class Collusion implements AutoCloseable {
         sendOrders();
     }
 
-    /** Checks that the part of the fund that cannot be withdrawn covers every negative equity, once no work is pending. */
+    /**
+     * Checks that the part of the fund that cannot be withdrawn covers every negative equity, once no work is pending. If a frozen
+     * mark defers a haircut, the colluders withdraw all that they can, and the check follows the opening of that market.
+     */
     void checkDeficits() {
         finishRiskScan();
-        assertThat(streamAccountIds().mapToLong(this::sumDeficits).sum())
-                .as("deficit total")
-                .isLessThanOrEqualTo(getFundCash()
-                        - driver.queryAccount(Limits.INSURANCE_ACCOUNT_ID).withdrawable()
-                        + (long) colluderIds.size() * MARKET_IDS.size());
+        List<Integer> frozenIds = MARKET_IDS.stream()
+                .filter(marketId -> isFrozen(driver.queryMarket(marketId).mode()))
+                .toList();
+        if (defersStaleDeficits && !frozenIds.isEmpty() && computeUncoveredDeficit() > 0) {
+            colluderIds.forEach(this::withdrawMost);
+            withdrawAll();
+            frozenIds.forEach(this::relistMarket);
+            driver.drainPendingWork();
+        }
+        assertThat(computeUncoveredDeficit()).as("deficit total beyond the fund").isNotPositive();
+    }
+
+    private long computeUncoveredDeficit() {
+        long cover = getFundCash()
+                - driver.queryAccount(Limits.INSURANCE_ACCOUNT_ID).withdrawable()
+                + (long) colluderIds.size() * MARKET_IDS.size();
+        return streamAccountIds().mapToLong(this::sumDeficits).sum() - cover;
     }
 
     /** Returns the colluders' equity and withdrawals less their deposits, without the debts that they would abandon. */
@@ -413,7 +430,11 @@ final class Collusion implements AutoCloseable {
         return driver.getTimeMs() < graceEndTimeMs
                 && MARKET_IDS.stream()
                         .map(marketId -> driver.queryMarket(marketId).mode())
-                        .anyMatch(mode -> mode == MarketMode.HALTED || mode == MarketMode.CANCEL_ONLY);
+                        .anyMatch(Collusion::isFrozen);
+    }
+
+    private static boolean isFrozen(MarketMode mode) {
+        return mode == MarketMode.HALTED || mode == MarketMode.CANCEL_ONLY;
     }
 
     private void finishRiskScan() {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.reference;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import com.lucerna.exchange.engine.RulesVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.Limits;
@@ -97,8 +99,12 @@ final class GainHoldScenarioTest extends ScenarioSupport {
         assertThat(Stream.of(LAST, B).map(this::getCash)).containsExactly(0L, convertToCash(60_000));
     }
 
-    @Test
-    void fundKeepsTheCoverOfADeficitWhileItsMarketSettles() {
+    /** Rules version 5 collects the cover by a haircut, and later ones wait for the price. */
+    @ParameterizedTest
+    @CsvSource({RulesVersion.V5 + ", 0", RulesVersion.CURRENT + ", 10000"})
+    void fundKeepsTheCoverOfADeficitWhileItsMarketSettles(int rulesVersion, int fundCash) {
+        executor.setRulesVersion(rulesVersion);
+        driver.depositCash(FUND, convertToCash(fundCash));
         leaveHaltedPosition(79);
         assertThat(getCash(FUND)).isEqualTo(convertToCash(10_000));
         driver.administerExchange(Commands.encodeSettleMarket(2, 10_000));

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.reference;
 
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,19 +127,24 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 800);
     }
 
-    @Test
-    void deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld() {
+    @ParameterizedTest
+    @CsvSource({RulesVersion.V5 + ", 500", RulesVersion.CURRENT + ", 0"})
+    void deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld(int rulesVersion, int haircutInHalt) {
+        executor.setRulesVersion(rulesVersion);
         bankruptInHaltedMarket();
-        assertThat(takeHaircutTotal()).isEqualTo(convertToCash(500));
+        assertThat(takeHaircutTotal()).isEqualTo(convertToCash(haircutInHalt));
         reportPrice(2, 101);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
 
-        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 0);
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 500 - haircutInHalt);
     }
 
-    @Test
-    void depositOfTheDebtorReturnsTheDraw() {
+    @ParameterizedTest
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void depositOfTheDebtorReturnsTheDraw(int rulesVersion) {
+        executor.setRulesVersion(RulesVersion.V5);
         bankruptInHaltedMarket();
+        executor.setRulesVersion(rulesVersion);
         checkDraws(1_000, 0, 0);
         driver.depositCash(A, convertToCash(1_200));
 
@@ -146,6 +154,7 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
     /** The scan waits for the price of market 2, where B pays its whole gain as a fee. */
     @Test
     void gainThatWasSpentOnFeesIsTakenFromTheFeeAccount() {
+        executor.setRulesVersion(RulesVersion.V5);
         var otherParameters = new MarketParameters(2);
         otherParameters.takerFeePpm = 10_000;
         driver.administerExchange(otherParameters.encodeCommand());
@@ -161,6 +170,20 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         assertThat(getCash(Limits.FEE_ACCOUNT_ID)).isEqualTo(convertToCash(2_001));
     }
 
+    @Test
+    void gainThatIsSpentOnFeesBeforeTheScanIsTakenFromTheFeeAccount() {
+        var otherParameters = new MarketParameters(2);
+        otherParameters.takerFeePpm = 10_000;
+        driver.administerExchange(otherParameters.encodeCommand());
+        createAmpleTraders(D);
+        executeTrade(1, A, B, 100, 100);
+        placeOrder(D, Side.SELL, 4_000, 100, order -> order.marketId = 2);
+        executeBeforeScan(Map.of(1, 6_000L), B, new OrderRequest(2, Side.BUY, 4_000, 10_000));
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
+        assertThat(getCash(Limits.FEE_ACCOUNT_ID)).isEqualTo(convertToCash(2_000));
+    }
+
     /** Rules version 4 has released the gains. */
     @Test
     void fundPaysBeyondTheCapWhenNoGainIsLeft() {
@@ -174,6 +197,7 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
 
     @Test
     void returnToRulesVersion4PaysAnOpenClaim() {
+        executor.setRulesVersion(RulesVersion.V5);
         bankruptInHaltedMarket();
         executor.setRulesVersion(RulesVersion.V4);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
@@ -201,6 +225,13 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
 
         assertThat(driver.queryExchange().insuranceCapPpm()).isEqualTo(500_000);
         assertThat(driver.queryExchange().insuranceWindowMs()).isEqualTo(DAY_MS);
+    }
+
+    private void executeBeforeScan(Map<Integer, Long> pricesTicks, int accountId, OrderRequest... orders) {
+        driver.executeInputs(
+                driver.encodeNextRequests(ORACLE, List.of(Commands.encodePriceReport(pricesTicks))),
+                driver.encodeNextRequests(
+                        accountId, Stream.of(orders).map(OrderRequest::encodeCommand).toList()));
     }
 
     /** Leaves A with a deficit of 1,500 from funding. */

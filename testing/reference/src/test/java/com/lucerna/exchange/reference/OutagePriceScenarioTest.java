@@ -112,7 +112,8 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
 
     @ParameterizedTest
     @CsvSource({"OPEN", "HALTED"})
-    void marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod(MarketMode mode) {
+    void marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriodUnderRulesVersion5(MarketMode mode) {
+        executor.setRulesVersion(RulesVersion.V5);
         driver.administerExchange(Commands.encodeMarketMode(2, mode));
         driver.advanceTime(12_000);
         driver.advanceTimeWithoutOutage(GRACE_MS - 1);

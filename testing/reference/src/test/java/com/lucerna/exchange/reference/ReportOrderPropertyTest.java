@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The order and the times at which sources report the same prices within the grace period change no balance or position. */
+/** Sources report the same prices within the grace period, in any order and at any times. */
 final class ReportOrderPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("seedCount", 20);
     private static final int ORDER_COUNT = 3;
@@ -41,15 +42,22 @@ final class ReportOrderPropertyTest {
 
     private record Report(int sourceId, int marketId, long priceTicks) {}
 
+    private record Outcome(List<String> accounts, List<Long> traderEquities, long bankruptcyCount) {}
+
+    private int rulesVersion = RulesVersion.CURRENT;
+    private boolean hasOrders;
+
     private final Set<BalanceReason> observedReasons = EnumSet.noneOf(BalanceReason.class);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 500})
-    void orderOfReportsChangesNoBalance(int fundCash) {
+    void orderOfReportsChangesNoBalanceUnderRulesVersion5(int fundCash) {
+        rulesVersion = RulesVersion.V5;
+        hasOrders = true;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            List<String> expectedAccounts = runOutage(seed, fundCash, 0);
+            List<String> expectedAccounts = runOutage(seed, fundCash, 0).accounts();
             for (int orderSeed = 1; orderSeed <= ORDER_COUNT; orderSeed++) {
-                assertThat(runOutage(seed, fundCash, orderSeed))
+                assertThat(runOutage(seed, fundCash, orderSeed).accounts())
                         .as("seed=%d orderSeed=%d", seed, orderSeed)
                         .isEqualTo(expectedAccounts);
             }
@@ -57,10 +65,37 @@ final class ReportOrderPropertyTest {
         assertThat(observedReasons).contains(BalanceReason.FUNDING, BalanceReason.INSURANCE, BalanceReason.HAIRCUT);
     }
 
+    /** Stops and liquidations take the book in the order of their markets' reports, so here the books are empty. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void orderOfReportsCausesNoBankruptcyAndChangesNoLoss(int fundCash) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Outcome expected = runOutage(seed, fundCash, 0);
+            for (int orderSeed = 1; orderSeed <= ORDER_COUNT; orderSeed++) {
+                Outcome actual = runOutage(seed, fundCash, orderSeed);
+                assertThat(actual.bankruptcyCount())
+                        .as("bankruptcies of seed=%d orderSeed=%d", seed, orderSeed)
+                        .isEqualTo(expected.bankruptcyCount());
+                assertThat(computeLosses(actual))
+                        .as("losses of seed=%d orderSeed=%d", seed, orderSeed)
+                        .isEqualTo(computeLosses(expected));
+            }
+        }
+        assertThat(observedReasons).contains(BalanceReason.FUNDING, BalanceReason.INSURANCE, BalanceReason.HAIRCUT);
+    }
+
+    private static List<Long> computeLosses(Outcome outcome) {
+        return outcome.traderEquities().stream()
+                .map(equity -> Math.max(0, convertToCash(1_000) - equity))
+                .toList();
+    }
+
     /** Returns every account after the grace period. With {@code orderSeed} 0 all reports arrive in one batch. */
-    private List<String> runOutage(int seed, int fundCash, int orderSeed) {
+    private Outcome runOutage(int seed, int fundCash, int orderSeed) {
         var random = new Random(seed);
-        try (var driver = new ExchangeDriver(new ComparingExecutor(50))) {
+        var executor = new ComparingExecutor(50);
+        executor.setRulesVersion(rulesVersion);
+        try (var driver = new ExchangeDriver(executor)) {
             // The outage includes a funding time.
             driver.advanceTime(FUNDING_INTERVAL_MS - 34_000);
             driver.advanceTimeWithoutOutage(31_000);
@@ -82,13 +117,16 @@ final class ReportOrderPropertyTest {
             }
             Output.selectMessages(driver.takeOutputs(), BalanceEventDecoder.class)
                     .forEach(event -> observedReasons.add(event.reason()));
-            return IntStream.rangeClosed(0, TRADER_IDS.getLast())
+            return new Outcome(
+                    IntStream.rangeClosed(0, TRADER_IDS.getLast())
                     .mapToObj(accountId -> describeAccount(driver, accountId))
-                    .toList();
+                    .toList(),
+                    TRADER_IDS.stream().map(id -> driver.queryAccount(id).equity()).toList(),
+                    driver.queryExchange().bankruptcyCount());
         }
     }
 
-    private static void openPositions(ExchangeDriver driver, Random random) {
+    private void openPositions(ExchangeDriver driver, Random random) {
         driver.createTraders(SOURCE_IDS, 0);
         driver.createTrader(MAKER_ID, convertToCash(ScenarioSupport.AMPLE_CASH));
         driver.createTraders(TRADER_IDS, convertToCash(1_000));
@@ -114,6 +152,9 @@ final class ReportOrderPropertyTest {
                         driver,
                         traderIds.get(index + 1),
                         new OrderRequest(marketId, Side.BUY, lots, START_PRICE_TICKS));
+            }
+            if (!hasOrders) {
+                continue;
             }
             for (int traderId : traderIds) {
                 placeOrder(driver, traderId, drawStop(random, marketId));

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -68,7 +69,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void stopThatCouldFillInPartWaitsForTheOtherMarket() {
+    void stopThatCouldFillInPartSurvivesUntilThePriceOfTheOtherMarket() {
         placeOrder(B, Side.BUY, 10, 98.5);
         reportFirstMarketAfterOutage();
         driver.advanceTime(4_999);
@@ -76,6 +77,14 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         reportPrice(2, 100);
 
         assertStopFilled();
+    }
+
+    @Test
+    void partialFillDoesNotWaitForTheOtherMarket() {
+        placeOrder(B, Side.BUY, 90, 98.5);
+        reportFirstMarketAfterOutage();
+
+        assertStopFillsInTwoParts();
     }
 
     @Test
@@ -123,6 +132,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     @ParameterizedTest(name = "isOutage={0}")
     @ValueSource(booleans = {false, true})
     void partialFillWaitsOnlyForAGracePeriod(boolean isOutage) {
+        executor.setRulesVersion(isOutage ? RulesVersion.V5 : RulesVersion.CURRENT);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterGap(isOutage);
         finishGracePeriod(98);
@@ -149,6 +159,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     @ParameterizedTest(name = "isRetriedWhileStale={0}")
     @ValueSource(booleans = {false, true})
     void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFill(boolean isRetriedWhileStale) {
+        executor.setRulesVersion(RulesVersion.V5);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.advanceTimeWithoutOutage(11_000);
@@ -174,6 +185,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
 
     @Test
     void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFill() {
+        executor.setRulesVersion(RulesVersion.V5);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
@@ -186,6 +198,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
 
     @Test
     void stopFillsInPartAtAReopeningAfterTheGracePeriod() {
+        executor.setRulesVersion(RulesVersion.V5);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
@@ -198,6 +211,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
 
     @Test
     void stopFillsInPartAtTheFirstPriceAfterTheGracePeriod() {
+        executor.setRulesVersion(RulesVersion.V5);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.advanceTimeWithoutOutage(31_000);
@@ -271,6 +285,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     @ParameterizedTest(name = "isOutage={0}")
     @ValueSource(booleans = {false, true})
     void stopFillsInPartBeforeALiquidation(boolean isOutage) {
+        executor.setRulesVersion(isOutage ? RulesVersion.V5 : RulesVersion.CURRENT);
         reportFirstMarketAfterGap(isOutage);
         assertThat(getPositionLots(A)).isEqualTo(100);
         driver.sendCommand(B, Commands.encodeMassCancel(1, SideFilter.BOTH));
@@ -364,6 +379,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     @ParameterizedTest(name = "isOutage={0}")
     @ValueSource(booleans = {false, true})
     void retriesAreSlicedAndFollowTheStopOfAnotherAccount(boolean isOutage) {
+        executor.setRulesVersion(isOutage ? RulesVersion.V5 : RulesVersion.CURRENT);
         createAmpleTraders(C);
         executeTrade(C, B, 1, 100);
         placeSellStop(C, 1, 97.95);

@@ -188,9 +188,11 @@ public final class ExchangeState implements Cloneable {
             if (rulesVersion < RulesVersion.V5) {
                 accounts.clearLaterFields();
             }
-            if (rulesVersion < RulesVersion.V3) {
+            if (rulesVersion < RulesVersion.V3 || rules.defersStaleDecisions()) {
                 // The phases of a haircut become a ranking without requested queues, which leads to a new scan.
                 GlobalRecord.SCAN_PHASE.set(global, Math.min(GlobalRecord.SCAN_PHASE.get(global), ScanPhases.RANKING));
+            }
+            if (rulesVersion < RulesVersion.V3) {
                 accounts.clearGainOffsets();
                 markets.haltRetiredMarkets();
             }

@@ -8,7 +8,7 @@ import com.lucerna.exchange.engine.memory.RecordCodec;
 
 /** The one record of exchange-wide values. It is made writable at the start of each batch. */
 public final class GlobalRecord {
-    public static final Layout LAYOUT = new Layout("exchange", 512);
+    public static final Layout LAYOUT = new Layout("exchange", 1024);
 
     public static final Field.Int64 POSITION = LAYOUT.addInt64("position");
     public static final Field.Int64 TIME_MS = LAYOUT.addInt64("timeMs");
@@ -105,8 +105,23 @@ public final class GlobalRecord {
     /** The holder whose deferred stop was retried last. */
     public static final Field.Int32 RETRY_CURSOR = LAYOUT.addInt32("retryCursor");
 
+    /** The part of {@link #SCAN_DEFICIT} that {@link StaleMarks} can explain, and that is therefore no claim. */
+    public static final Field.Int64 SCAN_PROVISIONAL_DEFICIT = LAYOUT.addInt64("scanProvisionalDeficit");
+    /** That part of {@link #DEFICIT}. */
+    public static final Field.Int64 PROVISIONAL_DEFICIT = LAYOUT.addInt64("provisionalDeficit");
+    /** The gains that the present haircut has measured, and that stale marks can have reversed. */
+    public static final Field.Int64 PROVISIONAL_GAIN = LAYOUT.addInt64("provisionalGain");
+    /** 2 if the present scanning phase has deferred a liquidation, 1 if the last completed one did, and else 0. */
+    public static final Field.Uint8 DEFERRAL_STAGE = LAYOUT.addUint8("deferralStage");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V6, RETRY_CURSOR)
+            .introduceFields(
+                    RulesVersion.V6,
+                    RETRY_CURSOR,
+                    SCAN_PROVISIONAL_DEFICIT,
+                    PROVISIONAL_DEFICIT,
+                    PROVISIONAL_GAIN,
+                    DEFERRAL_STAGE)
             .introduceFields(RulesVersion.V5, HAS_STOP_TERMS, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(
                     RulesVersion.V5,

@@ -170,6 +170,11 @@ public final class Market {
         return outageEndMs != 0 && timeMs < outageEndMs;
     }
 
+    /** Without an index timeout such a market is still live. */
+    boolean hasIndexFromBeforeOutage() {
+        return precedesOutageEnd(MarketRecord.INDEX_TIME_MS.get(record));
+    }
+
     public boolean hasFreshIndex(long nowMs) {
         return MarketRecord.INDEX_PRICE_TICKS.get(record) != 0
                 && isFresh(MarketRecord.INDEX_TIME_MS.get(record), nowMs);

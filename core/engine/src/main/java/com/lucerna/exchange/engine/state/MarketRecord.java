@@ -116,7 +116,14 @@ public final class MarketRecord {
     /** The number of markets once this one was listed, or 0 for a listing under earlier rules. */
     public static final Field.Int32 LISTING_NUMBER = LAYOUT.addInt32("listingNumber");
 
+    /** The highest index since the last report at which no mark was stale, or 0 if that was the last. See {@link StaleMarks}. */
+    static final Field.Int32 MAX_INDEX_TICKS = LAYOUT.addInt32("maxIndexTicks");
+
+    /** The lowest such index. */
+    static final Field.Int32 MIN_INDEX_TICKS = LAYOUT.addInt32("minIndexTicks");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V6, MAX_INDEX_TICKS, MIN_INDEX_TICKS)
             .introduceFields(
                     RulesVersion.V5,
                     LISTING_NUMBER,

@@ -53,6 +53,9 @@ public final class Markets {
     /** The last live time of each market that can have positions. */
     private final MarketTimeIndex liveTimes;
 
+    /** Those of them that have had no index since an outage. */
+    private final IdSet unreportedIds;
+
     final MarketTimeIndex markSourceTimes;
 
     private final MarketTimeIndex fundingTimes;
@@ -75,6 +78,7 @@ public final class Markets {
         untriggeredOrderCount = new Counter(store);
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
         liveTimes = new MarketTimeIndex(treeNodes);
+        unreportedIds = new IdSet(store, "unreported markets", EngineLimits.MAX_MARKET_ID);
         markSourceTimes = new MarketTimeIndex(treeNodes);
         fundingTimes = new MarketTimeIndex(treeNodes);
         fundingScheduleStarts = new MarketTimeIndex(treeNodes);
@@ -201,6 +205,11 @@ public final class Markets {
         return nowMs <= allLiveUntilMs;
     }
 
+    /** Returns whether each market that can have positions is live, with an index from after the last outage. */
+    public boolean areAllCurrent(long nowMs) {
+        return areAllLive(nowMs) && unreportedIds.findIdFrom(0) == IdSet.NO_ID;
+    }
+
     /** Writes the ids of at most {@code maxCount} markets that can have positions and are not live, and returns their count. */
     public int listNonLiveMarkets(long nowMs, int[] marketIds, int maxCount) {
         return liveTimes.listMarketsBefore(nowMs, marketIds, 0, maxCount);
@@ -209,11 +218,23 @@ public final class Markets {
     private void indexLiveTime(Market market) {
         liveTimes.setTime(market.id, computeLiveTimeMs(market));
         allLiveUntilMs = liveTimes.getMinTimeMs();
+        if (isUnreported(market)) {
+            unreportedIds.addId(market.id);
+        } else {
+            unreportedIds.removeId(market.id);
+        }
+    }
+
+    private static boolean isUnreported(Market market) {
+        return canHavePositions(market) && market.hasIndexFromBeforeOutage();
+    }
+
+    private static boolean canHavePositions(Market market) {
+        return market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
     }
 
     private static long computeLiveTimeMs(Market market) {
-        boolean canHavePositions = market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED);
-        return canHavePositions ? market.getLiveUntilMs() : MarketTimeIndex.NO_TIME;
+        return canHavePositions(market) ? market.getLiveUntilMs() : MarketTimeIndex.NO_TIME;
     }
 
     /** For tests: returns whether the indexes of times and modes have the market's stored values. */
@@ -221,6 +242,7 @@ public final class Markets {
         long fundingTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
         return liveTimes.getTimeMs(market.id) == computeLiveTimeMs(market)
                 && allLiveUntilMs == liveTimes.getMinTimeMs()
+                && unreportedIds.containsId(market.id) == isUnreported(market)
                 && markSourceTimes.getTimeMs(market.id) == MarketRecord.MARK_SOURCE_TIME_MS.get(market.record)
                 && fundingTimes.getTimeMs(market.id) == (fundingTimeMs == 0 ? MarketTimeIndex.NO_TIME : fundingTimeMs)
                 && nextFundingTimeMs == fundingTimes.getMinTimeMs()

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.util.function.Predicate;
 
@@ -69,17 +70,34 @@ public final class OutagePrices {
     }
 
     /**
-     * Returns whether a report can still replace an outdated mark on which a position or a trigger depends. Stops compete
-     * for books and margin, so none fires until then.
+     * Returns whether a due order waits. Other markets do not delay one that reduces a position, because a failed margin check only
+     * defers it. That failure would end a fill-or-kill order.
+     */
+    public static boolean defersOrder(ExchangeState state, long order, Market market) {
+        int lots = PositionRecord.LOTS.get(state.openOrders.getPosition(order));
+        boolean isIndependent = state.getRules().defersStaleDecisions()
+                && OrderRecord.unpackTimeInForce(OrderRecord.ATTRIBUTES.get(order)) != TimeInForce.FOK.value()
+                && Sides.getReducibleLots(lots, OrderRecord.getSide(order)) > 0;
+        return isOutdated(state, market)
+                || (!isIndependent && hasOutdatedPosition(state, state.openOrders.getAccount(order)));
+    }
+
+    /**
+     * Returns whether a report can still replace an outdated mark on which a position or a trigger depends. Under rules
+     * version 5 no stop fires until then.
      */
     public static boolean pausesTriggers(ExchangeState state) {
-        return isProtectionActive(state) && hasOutdatedMarket(state, market -> awaitsReport(state, market));
+        return pausesAllMarkets(state) && hasOutdatedMarket(state, market -> awaitsReport(state, market));
     }
 
     /** The risk scan follows the triggers, and also waits for the positions at a frozen mark that is outdated. */
     public static boolean pausesRiskScan(ExchangeState state) {
-        return isProtectionActive(state)
+        return pausesAllMarkets(state)
                 && hasOutdatedMarket(state, market -> market.hasOpenInterest() || awaitsReport(state, market));
+    }
+
+    public static boolean hasOutdatedOpenInterest(ExchangeState state) {
+        return isProtectionActive(state) && hasOutdatedMarket(state, Market::hasOpenInterest);
     }
 
     /** Returns false only if no mark is outdated, and none can become so before the next outage. */
@@ -102,6 +120,10 @@ public final class OutagePrices {
 
     private static long getOutageEndMs(ExchangeState state) {
         return GlobalRecord.GRACE_END_TIME_MS.get(state.global) - OutageGrace.GRACE_MS;
+    }
+
+    private static boolean pausesAllMarkets(ExchangeState state) {
+        return isProtectionActive(state) && !state.getRules().defersStaleDecisions();
     }
 
     private static boolean isProtectionActive(ExchangeState state) {

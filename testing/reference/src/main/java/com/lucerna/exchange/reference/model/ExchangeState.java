@@ -49,6 +49,7 @@ final class ExchangeState {
 
     final Solvency solvency = new Solvency(this);
     final Insurance insurance = new Insurance(this);
+    final StaleMarks staleMarks = new StaleMarks(this);
     final Ownership ownership = new Ownership(this);
     final UnconfirmedStep unconfirmedStep = new UnconfirmedStep(this);
 
@@ -216,7 +217,7 @@ final class ExchangeState {
 
     /** Returns whether a report can still replace an outdated mark on which a position or a trigger depends. */
     boolean awaitsReports() {
-        return markets.values().stream()
+        return !hasRules(RulesVersion.V6) && markets.values().stream()
                 .filter(this::isOutdated)
                 .filter(market -> market.mode == MarketMode.OPEN
                         || (market.mode != MarketMode.HALTED && market.precedesOutageEnd(market.markSourceTimeMs)))

@@ -42,13 +42,17 @@ final class Insurance {
     }
 
     long computeShortfall() {
-        long deficit = state.solvency.deficit;
+        long deficit = state.solvency.deficit - state.solvency.provisionalDeficit;
         return Math.max(
                 Math.max(0, deficit - state.fund.cash), Math.min(deficit, sumValues(claimsByAccount)) - reserve);
     }
 
     void setClaim(Account account, long deficit) {
-        long change = Math.min(Math.max(0, deficit) - getClaim(account), MAX_TOTAL - sumValues(claimsByAccount));
+        long claim = Math.max(0, deficit);
+        if (claim > getClaim(account)) {
+            claim = Math.max(getClaim(account), claim - state.staleMarks.computeNotional(account));
+        }
+        long change = Math.min(claim - getClaim(account), MAX_TOTAL - sumValues(claimsByAccount));
         if (!state.hasRules(RulesVersion.V5) || change == 0) {
             return;
         }

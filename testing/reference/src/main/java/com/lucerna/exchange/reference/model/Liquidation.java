@@ -39,6 +39,7 @@ final class Liquidation {
     Optional<Position> selectPosition(Account account) {
         List<Position> livePositions = account.getNonzeroPositions().stream()
                 .filter(position -> position.market.isLive(state.steadyMs))
+                .filter(position -> !state.staleMarks.isStale(position.market))
                 .toList();
         return livePositions.stream()
                 .max(Comparator.comparingLong(Position::computeNotional)

@@ -590,7 +590,10 @@ final class OrderEntry {
         boolean isProtected = order.isPriceProtected
                 && market.lastPriceTicks != 0
                 && 20 * Math.abs(market.lastPriceTicks - market.markTicks) > market.markTicks;
-        if (isProtected || state.isOutdated(market) || state.hasOutdatedPosition(order.account)) {
+        boolean needsNoMargin = state.hasRules(RulesVersion.V6)
+                && order.timeInForce != TimeInForce.FOK
+                && Arithmetic.getSign(order.side) * order.account.getPosition(market).lots < 0;
+        if (isProtected || state.isOutdated(market) || (!needsNoMargin && state.hasOutdatedPosition(order.account))) {
             matching.deferOrder(order);
             return 0;
         }

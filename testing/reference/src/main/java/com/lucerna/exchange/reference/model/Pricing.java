@@ -80,7 +80,10 @@ final class Pricing {
         margins.releaseCollateral(market);
         boolean wasFresh = market.hasFreshIndex(state.steadyMs);
         long previousMarkTicks = market.markTicks;
-        market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
+        boolean wasStale = state.staleMarks.isStale(market);
+        long indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
+        state.staleMarks.recordIndex(market, indexTicks);
+        market.indexTicks = indexTicks;
         market.indexTimeMs = state.steadyMs;
 
         if (market.mode == MarketMode.OPEN
@@ -92,18 +95,22 @@ final class Pricing {
                 samplePremium(market);
             }
         }
-        if (!wasFresh) {
-            resumeMarket(market);
-        }
         boolean isFreezeDeferred = market.mode != MarketMode.HALTED
                 && state.isOutdated(market)
                 && market.precedesOutageEnd(market.markSourceTimeMs);
-        if (!isMarkFrozen(market) || isFreezeDeferred) {
+        boolean followsIndex = !isMarkFrozen(market) || isFreezeDeferred;
+        if (followsIndex) {
             recordMarkSources(market);
+        }
+        boolean isResumed = !wasFresh || (wasStale && !state.staleMarks.isStale(market));
+        if (isResumed) {
+            resumeMarket(market);
+        }
+        if (followsIndex) {
             moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs);
         }
         events.emitPriceEvent(market);
-        state.isScanRequested |= !wasFresh || market.markTicks != previousMarkTicks;
+        state.isScanRequested |= isResumed || market.markTicks != previousMarkTicks;
     }
 
     private void recordMarkSources(Market market) {

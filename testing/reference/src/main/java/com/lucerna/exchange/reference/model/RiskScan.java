@@ -40,7 +40,9 @@ final class RiskScan {
     private int cursor;
     private int budget;
     private long scanDeficit;
+    private long scanProvisionalDeficit;
     private long gainTotal;
+    private long provisionalGain;
     private long scanCount;
     private int scanLevel;
 
@@ -62,8 +64,12 @@ final class RiskScan {
     boolean hasPendingWork() {
         return (phase != Phase.IDLE || state.isScanRequested)
                 && !state.awaitsReports()
-                && state.markets.values().stream()
-                        .noneMatch(market -> state.isOutdated(market) && state.computeOpenInterestLots(market) > 0);
+                && (state.hasRules(RulesVersion.V6) || !hasOutdatedOpenInterest());
+    }
+
+    private boolean hasOutdatedOpenInterest() {
+        return state.markets.values().stream()
+                .anyMatch(market -> state.isOutdated(market) && state.computeOpenInterestLots(market) > 0);
     }
 
     void runSlice() {
@@ -101,6 +107,21 @@ final class RiskScan {
         }
     }
 
+    /** Drops the state that rules version 5 lacks. */
+    void returnToVersion5() {
+        abandonHaircut();
+        scanProvisionalDeficit = 0;
+        provisionalGain = 0;
+        state.solvency.provisionalDeficit = 0;
+        state.solvency.hasDeferredInThisScan = false;
+        state.solvency.hasDeferredInLastScan = false;
+        state.markets.values().forEach(market -> market.recentIndexesTicks.clear());
+    }
+
+    private void abandonHaircut() {
+        phase = phase == Phase.MEASURING || phase == Phase.COLLECTING ? Phase.RANKING : phase;
+    }
+
     /** Drops the state that rules version 4 lacks. */
     void returnToVersion4() {
         state.scanLevels.returnToVersion4();
@@ -116,7 +137,7 @@ final class RiskScan {
 
     /** Drops the state that rules version 2 lacks. */
     void returnToVersion2() {
-        phase = phase == Phase.MEASURING || phase == Phase.COLLECTING ? Phase.RANKING : phase;
+        abandonHaircut();
         scanDeficit = 0;
         state.solvency.deficit = 0;
         state.markets.values().forEach(market -> {
@@ -132,6 +153,8 @@ final class RiskScan {
         cursor = FIRST_ACCOUNT_ID;
         if (phase == Phase.SCANNING) {
             endScanning();
+        } else if (phase == Phase.MEASURING && provisionalGain > Math.max(gainTotal, computeShortfall()) / 16) {
+            phase = Phase.IDLE;
         } else if (phase == Phase.MEASURING) {
             long feePayment = gainTotal > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
             ledger.chargeHaircut(state.feeAccount, feePayment);
@@ -154,7 +177,12 @@ final class RiskScan {
         phase = Phase.IDLE;
         state.solvency.deficit = scanDeficit;
         scanDeficit = 0;
+        state.solvency.provisionalDeficit = scanProvisionalDeficit;
+        scanProvisionalDeficit = 0;
+        state.solvency.hasDeferredInLastScan = state.solvency.hasDeferredInThisScan;
+        state.solvency.hasDeferredInThisScan = false;
         gainTotal = 0;
+        provisionalGain = 0;
         for (Market market : state.markets.values()) {
             market.unsettledFunding = market.scanFunding;
             market.getDeleverageQueue(Side.BUY).clear();
@@ -174,7 +202,9 @@ final class RiskScan {
         if (phase == Phase.IDLE && computeShortfall() > 0) {
             state.solvency.beginHold(false);
             phase = Phase.MEASURING;
-        } else if (phase == Phase.IDLE) {
+        } else if (phase == Phase.IDLE && state.solvency.provisionalDeficit > Math.min(state.insurance.computeCap(), state.fund.cash - state.insurance.reserve)) {
+            state.solvency.beginHold(false);
+        } else if (phase == Phase.IDLE && !hasOutdatedOpenInterest()) {
             state.solvency.endHold();
         }
     }
@@ -184,8 +214,10 @@ final class RiskScan {
     }
 
     private void cutGain(Account account) {
-        long gain = Math.min(state.solvency.computeHeldGain(account), Math.max(0, account.computeEquity()));
+        long payableGain = Math.min(state.solvency.computeHeldGain(account), Math.max(0, account.computeEquity()));
+        long gain = Math.max(0, payableGain - state.staleMarks.computeNotional(account));
         if (phase == Phase.MEASURING) {
+            provisionalGain = Math.min(MAX_TOTAL, Math.addExact(provisionalGain, payableGain - gain));
             gainTotal = Math.min(MAX_TOTAL, Math.addExact(gainTotal, gain));
         } else if (gain > 0) {
             gainTotal = Math.max(gainTotal, gain);
@@ -268,6 +300,12 @@ final class RiskScan {
             }
             return true;
         }
+        if (state.staleMarks.defersLiquidation(account)) {
+            account.isLiquidating = false;
+            state.solvency.hasDeferredInThisScan = true;
+            countDeficit(account);
+            return true;
+        }
         if (state.hasRules(RulesVersion.V6) && !account.isLiquidating) {
             budget -= orderEntry.fireReducingStops(account);
             if (account.computeEquity() >= account.computeMaintenanceMargin()) {
@@ -301,6 +339,10 @@ final class RiskScan {
     private void countDeficit(Account account) {
         if (state.hasRules(RulesVersion.V3)) {
             scanDeficit = Math.min(MAX_TOTAL, Math.addExact(scanDeficit, Math.max(0, -account.computeEquity())));
+            long provisionalDeficit = Math.min(
+                    state.staleMarks.computeNotional(account),
+                    Math.max(0, -account.computeEquity() - state.insurance.getClaim(account)));
+            scanProvisionalDeficit = Math.min(MAX_TOTAL, Math.addExact(scanProvisionalDeficit, provisionalDeficit));
         }
     }
 

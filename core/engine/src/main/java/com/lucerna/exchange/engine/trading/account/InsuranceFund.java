@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.account;
 
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
@@ -64,9 +65,14 @@ public final class InsuranceFund {
 
     /** Returns the part of the last scan's deficits that the fund lacks or may not pay. */
     public long getShortfall() {
-        long deficit = GlobalRecord.DEFICIT.get(global);
+        long deficit = GlobalRecord.DEFICIT.get(global) - GlobalRecord.PROVISIONAL_DEFICIT.get(global);
         long unreservedClaims = Math.min(deficit, GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global)) - getReserve();
         return Math.max(0, Math.max(deficit - accounts.getCash(Limits.INSURANCE_ACCOUNT_ID), unreservedClaims));
+    }
+
+    /** Returns whether the fund could pay the deficits that are no claims yet without a haircut. */
+    public boolean coversProvisionalDeficit() {
+        return GlobalRecord.PROVISIONAL_DEFICIT.get(global) <= Math.min(computeCap(), getFreeCash());
     }
 
     /** Sets the account's claim to its present deficit. It may replace the results of the margin calculator. */
@@ -76,13 +82,20 @@ public final class InsuranceFund {
         }
     }
 
-    /** Sets the account's claim to {@code max(0, deficit)}. It must precede a fill that closes a position of the account. */
+    /**
+     * Sets the account's claim to {@code max(0, deficit)}, but raises it only to the part that no stale mark can explain. It must
+     * precede a fill that closes a position of the account.
+     */
     public void setClaim(long account, long deficit) {
         long claimTotal = GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global);
         if ((deficit <= 0 && claimTotal == 0) || !state.getRules().capsInsuranceByMarket()) {
             return;
         }
-        long change = Math.min(Math.max(0, deficit) - accounts.getInsuranceClaim(account), MAX_TOTAL - claimTotal);
+        long change = Math.max(0, deficit) - accounts.getInsuranceClaim(account);
+        if (change > 0) {
+            long minChange = change - StaleMarks.computeNotional(state, account);
+            change = Math.clamp(minChange, 0, MAX_TOTAL - claimTotal);
+        }
         if (change == 0) {
             return;
         }

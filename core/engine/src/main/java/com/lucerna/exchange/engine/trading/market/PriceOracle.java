@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.market;
 
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
@@ -165,6 +166,8 @@ public final class PriceOracle {
         long indexTicks = ((long) freshPrices[(freshCount - 1) / 2] + freshPrices[freshCount / 2]) / 2;
         boolean wasFresh = market.hasFreshIndex(nowMs);
         isolatedMargin.releaseCollateral(market);
+        boolean wasStale = StaleMarks.isStale(state, market);
+        StaleMarks.recordIndex(state, market, (int) indexTicks);
         MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
         MarketRecord.INDEX_TIME_MS.set(record, nowMs);
         long maxBasisTicks = computeMaxBasisTicks(market);
@@ -181,10 +184,11 @@ public final class PriceOracle {
             markTicks = computeMarkTicks(market);
             OutagePrices.recordMarkSources(state, market);
         }
-        if (markTicks != market.getMarkTicks() || !wasFresh) {
+        boolean isResumed = !wasFresh || (wasStale && !StaleMarks.isStale(state, market));
+        if (markTicks != market.getMarkTicks() || isResumed) {
             state.requestRiskScan(ScanLevels.AT_RISK);
         }
-        if (!wasFresh) {
+        if (isResumed) {
             resumeMarket(market);
         }
         moveMark(market, markTicks, !wasFresh || OutageGrace.isActive(state));

@@ -285,8 +285,7 @@ public final class Triggers {
         }
         long extension = state.knownOrders.getExtension(order);
         if (isPriceProtected(extension, market)
-                || OutagePrices.isOutdated(state, market)
-                || OutagePrices.hasOutdatedPosition(state, state.openOrders.getAccount(order))) {
+                || OutagePrices.defersOrder(state, order, market)) {
             deferOrder(order, market);
             return 0;
         }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.risk;
 
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -14,6 +15,9 @@ import com.lucerna.exchange.protocol.Limits;
 final class Haircut {
     /** Sums saturate here, so that they stay within int64. */
     private static final long MAX_TOTAL = 1L << 60;
+
+    /** A haircut waits for provisional gains above this fraction of both the other gains and the shortfall. */
+    private static final int PROVISIONAL_GAIN_DIVISOR = 16;
 
     private final ExchangeState state;
     private final long global;
@@ -30,16 +34,23 @@ final class Haircut {
     }
 
     /** Counts the equity of an account that the scanning phase has finished with. */
-    void recordEquity(long equity) {
+    void recordEquity(long account, long equity) {
         if (equity < 0 && state.getRules().appliesHaircuts()) {
             addSaturating(GlobalRecord.SCAN_DEFICIT, -equity);
+            long unclaimedDeficit = -equity - state.accounts.getInsuranceClaim(account);
+            addSaturating(
+                    GlobalRecord.SCAN_PROVISIONAL_DEFICIT,
+                    Math.clamp(unclaimedDeficit, 0, StaleMarks.computeNotional(state, account)));
         }
     }
 
     void endScan() {
         GlobalRecord.DEFICIT.set(global, GlobalRecord.SCAN_DEFICIT.get(global));
         GlobalRecord.SCAN_DEFICIT.set(global, 0);
+        GlobalRecord.PROVISIONAL_DEFICIT.set(global, GlobalRecord.SCAN_PROVISIONAL_DEFICIT.get(global));
+        GlobalRecord.SCAN_PROVISIONAL_DEFICIT.set(global, 0);
         GlobalRecord.GAIN_TOTAL.set(global, 0);
+        GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
     }
 
     long getShortfall() {
@@ -47,7 +58,20 @@ final class Haircut {
     }
 
     void measureGain(long account) {
-        addSaturating(GlobalRecord.GAIN_TOTAL, computePayableGain(account));
+        long gain = computePayableGain(account);
+        long provisionalGain = computeProvisionalGain(account, gain);
+        addSaturating(GlobalRecord.GAIN_TOTAL, gain - provisionalGain);
+        addSaturating(GlobalRecord.PROVISIONAL_GAIN, provisionalGain);
+    }
+
+    /** Returns whether the other payers would bear more than a small part of the share of provisional gains. */
+    boolean awaitsMarks() {
+        return GlobalRecord.PROVISIONAL_GAIN.get(global)
+                > Math.max(GlobalRecord.GAIN_TOTAL.get(global), getShortfall()) / PROVISIONAL_GAIN_DIVISOR;
+    }
+
+    private long computeProvisionalGain(long account, long gain) {
+        return gain == 0 ? 0 : Math.min(gain, StaleMarks.computeNotional(state, account));
     }
 
     boolean hasGains() {
@@ -56,6 +80,7 @@ final class Haircut {
 
     void collectShare(long account) {
         long gain = computePayableGain(account);
+        gain -= computeProvisionalGain(account, gain);
         if (gain == 0) {
             return;
         }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.risk;
 
+import com.lucerna.exchange.engine.state.StaleMarks;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.BinomialHeap;
@@ -276,14 +277,14 @@ public final class Liquidator {
         return Math.abs(PositionRecord.LOTS.get(position));
     }
 
-    /** Returns the largest position in a live market, or no record. Before rules version 3 all markets must be live. */
+    /** Returns the largest position in a live market whose mark is not stale, or no record. Before rules version 3 all markets must be live. */
     long findLiquidatablePosition(long account) {
         long largestPosition = NO_RECORD;
         long largestNotional = 0;
         for (int marketId = 0;
                 (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
-            if (!market.isLive(state.getSteadyMs())) {
+            if (!market.isLive(state.getSteadyMs()) || StaleMarks.isStale(state, market)) {
                 if (state.getRules().liquidatesBesideNonLiveMarkets()) {
                     continue;
                 }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.risk;
 
+import com.lucerna.exchange.engine.state.StaleMarks;
 import static com.lucerna.exchange.engine.state.ScanPhases.COLLECTING;
 import static com.lucerna.exchange.engine.state.ScanPhases.IDLE;
 import static com.lucerna.exchange.engine.state.ScanPhases.MEASURING;
@@ -90,10 +91,7 @@ public final class RiskScan {
         prefetcher = new ScanPrefetcher(state, margin);
     }
 
-    /**
-     * The whole scan pauses while any position has an outdated mark: all accounts share the fund, the haircut and the
-     * deleveraging queues, so the outcome for one depends on the equity of the others.
-     */
+    /** Under rules version 5 the whole scan pauses while any position has an outdated mark. */
     public boolean hasWork() {
         return isInProgressOrRequested() && !OutagePrices.pausesRiskScan(state);
     }
@@ -165,7 +163,7 @@ public final class RiskScan {
     private void endPhase(int phase) {
         int nextPhase = switch (phase) {
             case SCANNING -> endScanning();
-            case MEASURING -> haircut.hasGains() || haircut.collectFromExchange() ? COLLECTING : IDLE;
+            case MEASURING -> !haircut.awaitsMarks() && (haircut.hasGains() || haircut.collectFromExchange()) ? COLLECTING : IDLE;
             default -> beginScanning();
         };
         GlobalRecord.SCAN_PHASE.set(global, nextPhase);
@@ -199,6 +197,7 @@ public final class RiskScan {
         state.markets.discardDeleveragingQueues();
         GlobalRecord.RANKING_NUMBER.add(global, 1);
         haircut.endScan();
+        hold.endScan();
         modes.delistSettledMarkets();
         for (Market market : state.markets.changedMarkets.listMarkets()) {
             market.updateField(MarketRecord.UNSETTLED_FUNDING, MarketRecord.SCAN_FUNDING.get(market.record));
@@ -213,7 +212,12 @@ public final class RiskScan {
             hold.holdForThisScan();
             return MEASURING;
         }
-        hold.confirmSolvency();
+        if (!ledger.getInsuranceFund().coversProvisionalDeficit()) {
+            hold.holdForThisScan();
+        } else if (!OutagePrices.hasOutdatedOpenInterest(state)) {
+            // One hold spans all moves of an outage, so that an account's losses offset its gains.
+            hold.confirmSolvency();
+        }
         return IDLE;
     }
 
@@ -222,7 +226,7 @@ public final class RiskScan {
         ledger.getInsuranceFund().updateClaim(account);
         if (positionCount == 0) {
             ledger.payInsurance(account, 0, -AccountRecord.CASH.get(account));
-            haircut.recordEquity(AccountRecord.CASH.get(account));
+            haircut.recordEquity(account, AccountRecord.CASH.get(account));
         } else if (AccountRecord.SETTLED_FUNDING_VERSION.get(account) != state.markets.getFundingVersion()) {
             settleFunding(account);
         }
@@ -233,15 +237,12 @@ public final class RiskScan {
             boolean isBlocked = chargeOrder(liquidator.settlePosition(settledPosition));
             if (isBlocked && state.getRules().countsDeficitOfBlockedSettlement()) {
                 margin.evaluateAccount(account);
-                haircut.recordEquity(margin.equity);
+                haircut.recordEquity(account, margin.equity);
             }
             return isBlocked;
         }
         if (positionCount == 0 || margin.meetsMaintenanceMargin(account)) {
-            if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
-                accounts.table.prepareWrite(account);
-                AccountRecord.IS_LIQUIDATING.set(account, 0);
-            }
+            endLiquidation(account);
             updateScanLevel(account);
             return true;
         }
@@ -251,6 +252,12 @@ public final class RiskScan {
                 // Any move can bankrupt the account. The end of the grace period requests the next scan.
                 hold.holdForNextScan();
             }
+            return true;
+        }
+        if (StaleMarks.defersLiquidation(state, account, margin.equity, margin.maintenanceMargin)) {
+            endLiquidation(account);
+            hold.recordDeferredLiquidation();
+            haircut.recordEquity(account, margin.equity);
             return true;
         }
         if (AccountRecord.IS_LIQUIDATING.get(account) == 0 && state.getRules().firesStopsBeforeLiquidation()) {
@@ -267,7 +274,7 @@ public final class RiskScan {
                 return false;
             }
         }
-        haircut.recordEquity(margin.equity);
+        haircut.recordEquity(account, margin.equity);
         return true;
     }
 
@@ -330,6 +337,13 @@ public final class RiskScan {
             remover.voidAllOrders(AccountRecord.ACCOUNT_ID.get(account), OrderReason.LIQUIDATION);
             GlobalRecord.LIQUIDATION_COUNT.add(global, 1);
             GlobalRecord.BANKRUPTCY_COUNT.add(global, margin.equity < 0 ? 1 : 0);
+        }
+    }
+
+    private void endLiquidation(long account) {
+        if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
+            accounts.table.prepareWrite(account);
+            AccountRecord.IS_LIQUIDATING.set(account, 0);
         }
     }
 

@@ -51,7 +51,7 @@ final class WindowScanner {
         // Once all marks are current, the grace period affects only price reports and the scan. An account that it
         // spares
         // keeps a hold active.
-        if (OutagePrices.mayHaveOutdatedMarks(state) || !state.markets.areAllLive(state.getSteadyMs())) {
+        if (OutagePrices.mayHaveOutdatedMarks(state) || !state.markets.areAllCurrent(state.getSteadyMs())) {
             return SerialReason.STALE_PRICES;
         }
         // A due stop that may have expired is withheld, which is no pending work. It fires if the latest time goes

@@ -1,0 +1,252 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Market 2 gets a stale mark while market 1 moves. A has 2,000, and B, C and D have ample cash. */
+final class StaleMarkScenarioTest extends ScenarioSupport {
+    private static final int FUND = Limits.INSURANCE_ACCOUNT_ID;
+
+    enum Cause {
+        OUTAGE,
+        OUTAGE_WITHOUT_INDEX_TIMEOUT,
+        INDEX_TIMEOUT,
+        HALT
+    }
+
+    private final MarketParameters staleParameters = new MarketParameters(2);
+
+    @BeforeEach
+    void createTradersAndSecondMarket() {
+        driver.administerExchange(staleParameters.encodeCommand());
+        reportPrice(2, 100);
+        createTrader(A, 2_000);
+        createAmpleTraders(B, C, D);
+    }
+
+    @Test
+    void markFromBeforeAnOutageLiquidatesNoHedgedAccount() {
+        openHedge();
+        driver.advanceTime(7_000);
+        reportPrice(1, 85);
+        driver.advanceTimeWithoutOutage(36_000);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryExchange().liquidationCount())
+                .as("liquidations of the hedged account")
+                .isZero();
+    }
+
+    @Test
+    void missingPriceOfAnotherMarketDelaysNoStop() {
+        executeTrade(1, A, B, 1, 100);
+        executeTrade(2, C, D, 1, 100);
+        placeOrder(B, Side.BUY, 1, 97);
+        placeSellStop(A, 1, 99);
+        driver.advanceTime(7_000);
+        reportPrice(1, 97);
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(A)).as("position after the stop's price").isZero();
+    }
+
+    @Test
+    void missingPriceOfItsOwnSmallPositionDelaysNeitherAStopNorALiquidation() {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, A, 1, 100);
+        placeOrder(B, Side.BUY, 10, 97);
+        placeSellStop(A, 10, 99);
+        driver.advanceTime(7_000);
+        moveMark(1, 97);
+        assertThat(getPositionLots(A)).isEqualTo(90);
+
+        moveMark(1, 70);
+        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+        assertThat(driver.queryMarket(2).openInterestLots()).isOne();
+    }
+
+    @Test
+    void missingPriceOfAnotherMarketDelaysNoLiquidationOrHaircut() {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, D, 100, 100);
+        driver.advanceTime(7_000);
+        moveMark(1, 70);
+
+        assertThat(getCash(A)).isZero();
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void hedgedAccountKeepsItsPositionsAndNoMoneyMoves(Cause cause) {
+        openHedge();
+        makeMarkStale(cause);
+        driver.takeOutputs();
+        for (int price = 99; price >= 60; price--) {
+            moveMark(1, price);
+        }
+        resumeMarket(60);
+
+        assertThat(takeMessages(BalanceEventDecoder.class)).isEmpty();
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+        assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(2_000));
+        assertThat(driver.queryAccount(B).withdrawable()).isEqualTo(convertToCash(AMPLE_CASH));
+    }
+
+    /** Each step is too small to begin a gain hold by its size. */
+    @ParameterizedTest
+    @CsvSource({"OUTAGE, 0", "OUTAGE_WITHOUT_INDEX_TIMEOUT, 0", "INDEX_TIMEOUT, 400", "HALT, 400", "HALT, 5000"})
+    void hedgeThatFailsIsPaidByTheFundAndTheWinner(Cause cause, int fundCash) {
+        driver.depositCash(FUND, convertToCash(fundCash));
+        openHedge();
+        makeMarkStale(cause);
+        for (int price = 99; price >= 70; price--) {
+            moveMark(1, price);
+        }
+        resumeMarket(100);
+
+        int draw = Math.min(1_000, fundCash / 2);
+        assertThat(getCash(A)).isZero();
+        assertThat(getCash(FUND)).isEqualTo(convertToCash(fundCash - draw));
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000 + draw));
+        assertThat(getCash(C)).isEqualTo(convertToCash(AMPLE_CASH));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 0", "0, 3000"})
+    void gainsStayHeldOnlyWhileTheFundCouldNotPay(int fundCash, int heldGain) {
+        driver.depositCash(FUND, convertToCash(fundCash));
+        openHedge();
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 70);
+        executeTrade(1, B, D, 100, 70);
+
+        assertThat(driver.queryAccount(B).withdrawable()).isEqualTo(convertToCash(AMPLE_CASH + 3_000 - heldGain));
+        assertThat(driver.queryAccount(FUND).withdrawable()).isEqualTo(convertToCash(Math.max(0, fundCash - 1_000)));
+    }
+
+    /** A negative count is a long, which hedges nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, -80})
+    void smallOrParallelStalePositionPreventsNoLiquidation(int shortLots) {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, shortLots > 0 ? C : A, shortLots > 0 ? A : C, Math.abs(shortLots), 100);
+        makeMarkStale(Cause.OUTAGE_WITHOUT_INDEX_TIMEOUT);
+        for (int price = 99; price >= 70; price--) {
+            moveMark(1, price);
+        }
+
+        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+        assertThat(driver.queryMarket(2).openInterestLots()).isEqualTo(Math.abs(shortLots));
+        assertThat(driver.queryAccount(A).equity()).isPositive();
+    }
+
+    @Test
+    void positionOpenedAtAStaleMarkCreatesNoDeficit() {
+        makeMarkStale(Cause.INDEX_TIMEOUT);
+        executeTrade(2, C, A, 10, 100);
+        executeTrade(1, A, B, 190, 100);
+        for (int price = 99; price >= 70; price--) {
+            moveMark(1, price);
+        }
+
+        assertThat(driver.queryAccount(A).equity()).isPositive();
+    }
+
+    @Test
+    void fundingAtAConstantIndexBankruptsNoHedgedAccount() {
+        openHedge();
+        makeMarkStale(Cause.HALT);
+        for (int count = 0; count < 30; count++) {
+            driver.administerExchange(Commands.encodeSettleFunding(1, 10_000_000));
+            moveMark(1, 100);
+        }
+
+        assertThat(driver.queryAccount(A).equity()).isPositive();
+    }
+
+    /** B is short in market 1 and long in market 2, and both fall by 30%. So C has the only gain. */
+    @ParameterizedTest
+    @EnumSource
+    void gainThatAStaleMarkOverstatesIsNotCut(Cause cause) {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, B, C, 100, 100);
+        makeMarkStale(cause);
+        moveMark(1, 70);
+        assertThat(getPositionLots(A)).isZero();
+        resumeMarket(70);
+
+        assertThat(getCash(A)).isZero();
+        assertThat(driver.queryAccount(B).equity()).isEqualTo(convertToCash(AMPLE_CASH));
+        assertThat(driver.queryAccount(C).equity()).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
+    }
+
+    @Test
+    void smallStalePositionOfAWinnerDelaysNoHaircut() {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, B, C, 1, 100);
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 70);
+
+        assertThat(getCash(A)).isZero();
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
+    }
+
+    @Test
+    void returnToRulesVersion5CollectsAProvisionalDeficit() {
+        openHedge();
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 70);
+        executor.setRulesVersion(RulesVersion.V5);
+        moveMark(1, 69);
+        executor.setRulesVersion(RulesVersion.CURRENT);
+        resumeMarket(100);
+
+        assertThat(getCash(A)).isZero();
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
+    }
+
+    private void openHedge() {
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, A, 100, 100);
+    }
+
+    /** It returns after the grace period. */
+    private void makeMarkStale(Cause cause) {
+        if (cause == Cause.OUTAGE || cause == Cause.INDEX_TIMEOUT) {
+            staleParameters.indexTimeoutMs = 10_000;
+            driver.administerExchange(staleParameters.encodeCommand());
+        }
+        if (cause == Cause.HALT) {
+            driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        } else if (cause != Cause.INDEX_TIMEOUT) {
+            driver.advanceTime(7_000);
+        }
+        driver.advanceTimeWithoutOutage(31_000);
+        moveMark(1, 100);
+    }
+
+    private void resumeMarket(double price) {
+        moveMark(2, price);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        driver.drainPendingWork();
+    }
+
+    private void moveMark(int marketId, double price) {
+        reportPrice(marketId, price);
+        driver.drainPendingWork();
+    }
+}
