@@ -33,7 +33,7 @@ The accounts, positions and prices of `bench/workloads/crash.toml` ran on the en
 | 0.02 | None | 13.1% | 100% |
 
 Half of the fund is over three times the largest draw, and leaves half for the other markets. A window of 24 hours gives an administrator time to halt the market or refill the fund.
-It is fixed, not sliding, so two gaps on either side of its end take three quarters.
+Under rules version 5 it is fixed, so two gaps on either side of its end take three quarters. [Version 6](bugs/r6-k06-haircut-in-another-market.md) slides it.
 
 ## An independent test
 

@@ -1,16 +1,24 @@
 # A haircut cuts an isolated gain that a loss elsewhere offsets
 
-State: open.
+State: fixed.
 
 A model tester suspected it from the code, and another showed it on real processes. An account was long in one market and short in another, isolated. Both rose by 30%, its equity stayed, and it paid a haircut of 1,000.
 
 ## Cause
 
-Gain holds and haircuts treat each isolated account as an account of its own.
+Gain holds and haircuts treated each isolated account as an account of its own.
 
-## What a fix needs
+## Fix
 
-No fix was built. Netting only the haircut is not enough: the hold must keep the holder's net gain in whichever of its accounts has the cash, and a loss may count only as far as that account's own cash bore it.
-The held amounts decide every withdrawal and release, so the collusion tests would need holders with several isolated positions first.
+Under rules version 6 a haircut takes at most the holder's net gain. A loss counts only as far as that account's own cash bore it, so the net gains still sum to at least the deficits.
 
-Test: `IsolatedMarginScenarioTest.aHolderThatGainedNothingPaysNoHaircut`, an expected failure.
+The first guess was that the hold must net too. It need not: each account keeps its own gain, and those sum to at least the holder's net gain.
+
+## Cost
+
+A hold still keeps the whole gain of each account. Each phase of a haircut reads a holder's margin settings.
+
+## Tests
+
+`IsolatedMarginScenarioTest.aHolderThatGainedNothingPaysNoHaircut`, and in `HaircutOrderScenarioTest` the two tests of isolated positions.
+`CollusionTest.isolatedPositionsLeaveEveryClaimCovered` has holders with an isolated position in each market.

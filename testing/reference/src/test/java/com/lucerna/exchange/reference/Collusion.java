@@ -334,7 +334,9 @@ final class Collusion implements AutoCloseable {
             frozenIds.forEach(this::relistMarket);
             driver.drainPendingWork();
         }
-        assertThat(computeUncoveredDeficit()).as("deficit total beyond the fund").isNotPositive();
+        assertThat(computeUncoveredDeficit())
+                .as("deficit total beyond the fund")
+                .isNotPositive();
     }
 
     private long computeUncoveredDeficit() {

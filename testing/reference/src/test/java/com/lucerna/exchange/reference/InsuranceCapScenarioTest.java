@@ -1,8 +1,5 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.reference.driver.OrderRequest;
-import java.util.stream.Stream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +11,10 @@ import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +60,30 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         executeTrade(C, B, 100, 82);
         reportPrice(1, 64);
         checkOutcome(fundCash, haircut);
+    }
+
+    /** The first gap draws 100, a day before the third. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoGapsAroundTheEndOfADayShareOneCap(boolean returnsToVersion5) {
+        executeTrade(A, B, 100, 100);
+        reportPrice(1, 89);
+        checkOutcome(/* fundCash= */ 1_900, /* haircut= */ 0);
+        driver.advanceTime(DAY_MS - 60_000);
+        executeTrade(C, B, 100, 89);
+        reportPrice(1, 70);
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 0);
+        if (returnsToVersion5) {
+            executor.setRulesVersion(RulesVersion.V5);
+            executor.setRulesVersion(RulesVersion.CURRENT);
+        }
+
+        driver.advanceTime(120_000);
+        driver.depositCash(A, convertToCash(1_000));
+        executeTrade(A, B, 100, 70);
+        reportPrice(1, 50);
+        // Half of the 1,900 that the fund had a day ago is 950. A return dates all draws by the last.
+        checkOutcome(returnsToVersion5 ? 1_000 : 950, returnsToVersion5 ? 1_000 : 950);
     }
 
     /** A loses 2,100 in market 1 and 700 in market 2. Its largest position, which is closed first, gains. */
@@ -231,7 +255,8 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         driver.executeInputs(
                 driver.encodeNextRequests(ORACLE, List.of(Commands.encodePriceReport(pricesTicks))),
                 driver.encodeNextRequests(
-                        accountId, Stream.of(orders).map(OrderRequest::encodeCommand).toList()));
+                        accountId,
+                        Stream.of(orders).map(OrderRequest::encodeCommand).toList()));
     }
 
     /** Leaves A with a deficit of 1,500 from funding. */

@@ -3,7 +3,6 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarginEventDecoder;
@@ -365,7 +364,6 @@ final class IsolatedMarginScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-engine-lead-06", message = "equity of the hedged holder")
     void aHolderThatGainedNothingPaysNoHaircut() {
         isolateMarket(A, 1);
         driver.administerExchange(new MarketParameters(2).encodeCommand());

@@ -1,9 +1,9 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
@@ -119,9 +119,11 @@ final class ReportOrderPropertyTest {
                     .forEach(event -> observedReasons.add(event.reason()));
             return new Outcome(
                     IntStream.rangeClosed(0, TRADER_IDS.getLast())
-                    .mapToObj(accountId -> describeAccount(driver, accountId))
-                    .toList(),
-                    TRADER_IDS.stream().map(id -> driver.queryAccount(id).equity()).toList(),
+                            .mapToObj(accountId -> describeAccount(driver, accountId))
+                            .toList(),
+                    TRADER_IDS.stream()
+                            .map(id -> driver.queryAccount(id).equity())
+                            .toList(),
                     driver.queryExchange().bankruptcyCount());
         }
     }

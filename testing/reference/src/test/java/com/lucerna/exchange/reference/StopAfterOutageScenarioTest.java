@@ -1,8 +1,8 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;

@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.DriftOffsetRecord;
 import com.lucerna.exchange.engine.state.FeeTierRecord;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
@@ -44,6 +45,7 @@ enum Section {
     MEMBER(21, MemberRecord.LAYOUT, MemberRecord.CODEC),
     RISK_CONTROL(22, RiskControlRecord.LAYOUT, RiskControlRecord.CODEC),
     PUBLIC_KEY(24, PublicKeyRecord.LAYOUT, PublicKeyRecord.CODEC),
+    DRIFT_OFFSET(25, DriftOffsetRecord.LAYOUT, DriftOffsetRecord.CODEC),
     /** One chunk without records, which shows that none is missing at the end. */
     END(11, new Layout("end", 32), new RecordCodec(List.of()));
 

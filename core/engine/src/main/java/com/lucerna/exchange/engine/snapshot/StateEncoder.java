@@ -8,8 +8,10 @@ import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.DriftOffsetRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.FeeTierRecord;
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
@@ -55,6 +57,10 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable stopSides;
     private final FrozenTable orders;
     private final FrozenTable extensions;
+    private final FrozenTable driftOffsets;
+    /** The number of the gain hold, or -1 outside one. */
+    private final long holdNumber;
+
     private final IdSet accountIds;
     private final IdSet keyIds;
     private final List<KnownOrders.ClosedList> closedLists;
@@ -96,6 +102,8 @@ public final class StateEncoder implements FrozenState {
         stopSides = state.stopSides.table.freezeTable(viewPosition);
         orders = state.knownOrders.table.freezeTable(viewPosition);
         extensions = state.knownOrders.extensions.freezeTable(viewPosition);
+        driftOffsets = state.driftOffsets.table.freezeTable(viewPosition);
+        holdNumber = GlobalRecord.HOLD_STAGE.get(state.global) == 0 ? -1 : GlobalRecord.HOLD_NUMBER.get(state.global);
         accountIds = state.accounts.ids;
         keyIds = state.sessions.keyIds;
         idempotency = state.idempotency.table.freezeTable(viewPosition);
@@ -241,6 +249,14 @@ public final class StateEncoder implements FrozenState {
                         record -> selectKey(
                                 AccountExtensionRecord.hasEncodedState(record),
                                 AccountExtensionRecord.ACCOUNT_ID.get(record)));
+            case DRIFT_OFFSET ->
+                new SortedRecordSource(
+                        driftOffsets,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        record -> selectKey(
+                                DriftOffsetRecord.HOLD_NUMBER.get(record) == holdNumber,
+                                DriftOffsetRecord.getSortKey(record)));
             case FEE_TIER ->
                 new SortedRecordSource(
                         feeTiers,

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.engine.memory.SharedTasks;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.DriftOffsetRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -112,6 +113,7 @@ public final class StateLoader implements AutoCloseable {
             case RISK_CONTROL -> OwnerLoader.loadControl(state, buffer);
             case PUBLIC_KEY -> OwnerLoader.loadPublicKey(state, buffer);
             case ACCOUNT_EXTENSION -> loadAccountExtension(buffer.decodeRecord());
+            case DRIFT_OFFSET -> loadDriftOffset(buffer.decodeRecord());
             case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
         }
     }
@@ -150,6 +152,14 @@ public final class StateLoader implements AutoCloseable {
         int accountId = AccountExtensionRecord.ACCOUNT_ID.get(source);
         buffer.checkField(state.accounts.hasRecord(accountId), "accountId", accountId);
         AccountExtensionRecord.CODEC.copyFields(source, state.accounts.claimExtension(accountId));
+    }
+
+    private void loadDriftOffset(long source) {
+        int accountId = DriftOffsetRecord.ACCOUNT_ID.get(source);
+        int marketId = DriftOffsetRecord.MARKET_ID.get(source);
+        buffer.checkField(state.accounts.hasRecord(accountId), "accountId", accountId);
+        buffer.checkField(marketId > 0 && state.markets.findMarket(marketId) != null, "marketId", marketId);
+        state.driftOffsets.addAmount(accountId, marketId, DriftOffsetRecord.AMOUNT.get(source));
     }
 
     private void loadPosition(long source) {

@@ -14,9 +14,11 @@ import org.agrona.UnsafeApi;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState implements Cloneable {
-    /** For each open order an expiry, a voided side twice, a deferral and a tie to its position; timers. */
-    private static final int MAX_TREE_NODE_COUNT =
-            5 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_POSITIONS + EngineLimits.MAX_SESSIONS;
+    /** For each open order an expiry, a voided side twice, a deferral and a tie to its position; timers; drift offsets. */
+    private static final int MAX_TREE_NODE_COUNT = 5 * EngineLimits.MAX_OPEN_ORDERS
+            + EngineLimits.MAX_POSITIONS
+            + EngineLimits.MAX_SESSIONS
+            + DriftOffsets.MAX_RECORD_COUNT;
 
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
 
@@ -47,6 +49,7 @@ public final class ExchangeState implements Cloneable {
             new OwnedOrders(store, knownOrders, accounts, sessions, quoteGroups, this::recordMassCancel);
     public final StopSides stopSides = new StopSides(store, knownOrders);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
+    public final DriftOffsets driftOffsets = new DriftOffsets(store, treeNodes, global);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
 
     /** Whether the present batch has had a {@code MemoryPressureInput}. No snapshot needs it. */
@@ -180,6 +183,10 @@ public final class ExchangeState implements Cloneable {
                 unconfirmedStep.shiftDeadlines(getNowMs() - getSteadyMs());
                 markets.shiftPriceTimes(getNowMs() - getSteadyMs());
             }
+            if (rules.slidesInsuranceWindow()) {
+                InsuranceDraws.mergeBuckets(this);
+            }
+            driftOffsets.freeRecords(Long.MAX_VALUE, Integer.MAX_VALUE);
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
             marginSettings.clearLaterFields(rulesVersion);
@@ -296,6 +303,7 @@ public final class ExchangeState implements Cloneable {
                 + ownedOrders.getLiveBytes()
                 + stopSides.getLiveBytes()
                 + openOrders.untriggered.retryQueues.getLiveBytes()
+                + driftOffsets.table.getLiveBytes()
                 + idempotency.getLiveBytes()
                 + owners.getLiveBytes()
                 + markets.getLiveBytes()

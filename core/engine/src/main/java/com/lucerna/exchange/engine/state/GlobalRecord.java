@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
 
 /** The one record of exchange-wide values. It is made writable at the start of each batch. */
 public final class GlobalRecord {
@@ -85,10 +86,10 @@ public final class GlobalRecord {
     public static final Field.Int64 INSURANCE_RESERVE = LAYOUT.addInt64("insuranceReserve");
     /** The sum of all accounts' insurance claims. */
     public static final Field.Int64 INSURANCE_CLAIM_TOTAL = LAYOUT.addInt64("insuranceClaimTotal");
-    /** The steady time at which the last window began, or 0. */
-    public static final Field.Int64 INSURANCE_WINDOW_START_MS = LAYOUT.addInt64("insuranceWindowStartMs");
-    /** What all markets have drawn in that window. */
-    public static final Field.Int64 INSURANCE_DRAWN_TOTAL = LAYOUT.addInt64("insuranceDrawnTotal");
+    /** The steady time from which the first bucket of the {@link InsuranceDraws} counts, or 0. */
+    static final Field.Int64 INSURANCE_WINDOW_START_MS = LAYOUT.addInt64("insuranceWindowStartMs");
+    /** What all markets have drawn in that bucket. */
+    static final Field.Int64 INSURANCE_DRAWN_TOTAL = LAYOUT.addInt64("insuranceDrawnTotal");
 
     /** {@link RuleClocks#getRequestMs Request time} less steady time. */
     static final Field.Int64 REQUEST_OFFSET_MS = LAYOUT.addInt64("requestOffsetMs");
@@ -114,14 +115,28 @@ public final class GlobalRecord {
     /** 2 if the present scanning phase has deferred a liquidation, 1 if the last completed one did, and else 0. */
     public static final Field.Uint8 DEFERRAL_STAGE = LAYOUT.addUint8("deferralStage");
 
+    /** Which gains the present haircut takes. 0 is the first choice. */
+    public static final Field.Uint8 HAIRCUT_SOURCE = LAYOUT.addUint8("haircutSource");
+
+    // By bucket of the InsuranceDraws.
+    static final List<Field.Int64> INSURANCE_DRAW_TIMES_MS =
+            InsuranceDraws.addBucketFields(LAYOUT, INSURANCE_WINDOW_START_MS, "timeMs");
+    static final List<Field.Int64> INSURANCE_DRAWN_TOTALS =
+            InsuranceDraws.addBucketFields(LAYOUT, INSURANCE_DRAWN_TOTAL, "drawnTotal");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(
+                    RulesVersion.V6, INSURANCE_DRAW_TIMES_MS.stream().skip(1).toArray(Field[]::new))
+            .introduceFields(
+                    RulesVersion.V6, INSURANCE_DRAWN_TOTALS.stream().skip(1).toArray(Field[]::new))
             .introduceFields(
                     RulesVersion.V6,
                     RETRY_CURSOR,
                     SCAN_PROVISIONAL_DEFICIT,
                     PROVISIONAL_DEFICIT,
                     PROVISIONAL_GAIN,
-                    DEFERRAL_STAGE)
+                    DEFERRAL_STAGE,
+                    HAIRCUT_SOURCE)
             .introduceFields(RulesVersion.V5, HAS_STOP_TERMS, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(
                     RulesVersion.V5,

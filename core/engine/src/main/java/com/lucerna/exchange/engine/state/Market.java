@@ -85,6 +85,7 @@ public final class Market {
                         | MarketRecord.UNSETTLED_FUNDING.get(record)
                         | MarketRecord.SCAN_FUNDING.get(record)
                         | MarketRecord.PREVIOUS_MARGIN_PPM.get(record)
+                        | MarketRecord.INSURANCE_EXCESS.get(record)
                         | MarketRecord.REQUESTED_QUEUES.get(record))
                 != 0;
     }

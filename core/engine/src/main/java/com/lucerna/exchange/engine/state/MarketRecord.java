@@ -93,10 +93,10 @@ public final class MarketRecord {
     /** The steady time of the oldest report that the mark depends on. See {@link OutagePrices}. */
     static final Field.Int64 MARK_SOURCE_TIME_MS = LAYOUT.addInt64("markSourceTimeMs");
 
-    /** What the market has drawn from the insurance fund in the last window. */
-    public static final Field.Int64 INSURANCE_DRAWN = LAYOUT.addInt64("insuranceDrawn");
+    /** The first of {@link #INSURANCE_DRAWS}. */
+    static final Field.Int64 INSURANCE_DRAWN = LAYOUT.addInt64("insuranceDrawn");
 
-    /** What was charged to it in that window beyond its draws. */
+    /** What was charged to it beyond its draws, since the reserve last covered all claims. Under rules version 5, in the last window. */
     public static final Field.Int64 INSURANCE_EXCESS = LAYOUT.addInt64("insuranceExcess");
 
     /** The steady time of the end of the last outage after which the market was open, or 0. */
@@ -122,7 +122,11 @@ public final class MarketRecord {
     /** The lowest such index. */
     static final Field.Int32 MIN_INDEX_TICKS = LAYOUT.addInt32("minIndexTicks");
 
+    /** By bucket of the {@link InsuranceDraws}. */
+    static final List<Field.Int64> INSURANCE_DRAWS = InsuranceDraws.addBucketFields(LAYOUT, INSURANCE_DRAWN, "drawn");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V6, INSURANCE_DRAWS.stream().skip(1).toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, MAX_INDEX_TICKS, MIN_INDEX_TICKS)
             .introduceFields(
                     RulesVersion.V5,

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import java.util.function.Predicate;
 
 /**

@@ -28,9 +28,7 @@ public final class StaleMarks {
 
     /** Returns the gross notional of the account's stale positions, at the highest recent index if that exceeds the mark. */
     public static long computeNotional(ExchangeState state, long account) {
-        return mayExist(state)
-                ? sumPositions(state, account, /* isStale= */ true, StaleMarks::computeMaxNotional)
-                : 0;
+        return mayExist(state) ? sumPositions(state, account, /* isStale= */ true, StaleMarks::computeMaxNotional) : 0;
     }
 
     /** Returns whether an unreported gain could spare an account that is under its margin. The grace period spares any solvent one. */
@@ -91,8 +89,7 @@ public final class StaleMarks {
         return Math.abs(computeNetNotional(market, lots));
     }
 
-    private static long sumPositions(
-            ExchangeState state, long account, boolean isStale, PositionTerm term) {
+    private static long sumPositions(ExchangeState state, long account, boolean isStale, PositionTerm term) {
         long sum = 0;
         for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
             long position = state.accounts.getNonzeroPosition(account, rank);

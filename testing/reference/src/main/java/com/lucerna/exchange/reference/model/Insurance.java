@@ -4,9 +4,11 @@ import static com.lucerna.exchange.reference.model.Arithmetic.divideFloor;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The claims on the insurance fund, the markets' draws from it, and the reserve that pays. */
 final class Insurance {
@@ -14,11 +16,19 @@ final class Insurance {
     private static final long DEFAULT_WINDOW_MS = 86_400_000;
     private static final long MAX_TOTAL = 1L << 60;
 
+    private static final int BUCKET_COUNT = 9;
+
+    /** Draws that count for a window from {@code timeMs}. */
+    private static final class Bucket {
+        final Map<Integer, Long> drawsByMarket = new TreeMap<>();
+        long timeMs;
+    }
+
     private final ExchangeState state;
     private final Map<Integer, Long> claimsByAccount = new TreeMap<>();
-    private final Map<Integer, Long> drawsByMarket = new TreeMap<>();
+    private final List<Bucket> buckets =
+            Stream.generate(Bucket::new).limit(BUCKET_COUNT).toList();
     private final Map<Integer, Long> excessesByMarket = new TreeMap<>();
-    private long windowStartMs;
 
     int capPpm = DEFAULT_CAP_PPM;
     long windowMs = DEFAULT_WINDOW_MS;
@@ -29,12 +39,29 @@ final class Insurance {
     }
 
     long computeCap() {
-        long base = state.fund.cash - reserve + (isWindowOpen() ? sumValues(drawsByMarket) : 0);
+        long base = state.fund.cash
+                - reserve
+                + state.markets.keySet().stream()
+                        .mapToLong(this::getDrawnAmount)
+                        .sum();
         return Arithmetic.applyPpmFloor(base, capPpm);
     }
 
     long getDrawnAmount(int marketId) {
-        return isWindowOpen() ? drawsByMarket.getOrDefault(marketId, 0L) : 0;
+        return buckets.stream()
+                .filter(this::isOpen)
+                .mapToLong(bucket -> bucket.drawsByMarket.getOrDefault(marketId, 0L))
+                .sum();
+    }
+
+    boolean hasExcess(Market market) {
+        return excessesByMarket.getOrDefault(market.id, 0L) > 0;
+    }
+
+    void clearCoveredExcess() {
+        if (state.hasRules(RulesVersion.V6) && reserve >= sumValues(claimsByAccount)) {
+            excessesByMarket.clear();
+        }
     }
 
     long getClaim(Account account) {
@@ -64,8 +91,8 @@ final class Insurance {
         }
         if (weights.isEmpty()) {
             reserve = Math.min(state.fund.cash, reserve + Math.max(0, change));
-        } else if (change > 0 && !isWindowOpen()) {
-            startWindow(state.steadyMs);
+        } else if (change > 0) {
+            openBucket();
         }
         long amount = Math.abs(change);
         long weightSum = sumValues(weights);
@@ -94,21 +121,39 @@ final class Insurance {
         reserve = Math.clamp(reserve + amount, 0, sumValues(claimsByAccount));
     }
 
+    void returnToVersion5() {
+        Map<Integer, Long> draws = new TreeMap<>();
+        state.markets.keySet().forEach(marketId -> draws.put(marketId, getDrawnAmount(marketId)));
+        long timeMs = buckets.stream().mapToLong(bucket -> bucket.timeMs).max().orElseThrow();
+        buckets.forEach(bucket -> resetBucket(bucket, 0));
+        buckets.getFirst().timeMs = timeMs;
+        buckets.getFirst().drawsByMarket.putAll(draws);
+    }
+
     void returnToVersion4() {
         claimsByAccount.clear();
-        startWindow(0);
+        resetBucket(buckets.getFirst(), 0);
+        excessesByMarket.clear();
         capPpm = DEFAULT_CAP_PPM;
         windowMs = DEFAULT_WINDOW_MS;
         reserve = 0;
     }
 
     private void chargeMarket(int marketId, long amount) {
-        long drawn = drawsByMarket.getOrDefault(marketId, 0L);
         long excess = excessesByMarket.getOrDefault(marketId, 0L);
-        long draw = amount > 0
-                ? Math.clamp(Math.min(computeCap() - drawn, state.fund.cash - reserve), 0, amount)
-                : Math.clamp(amount + excess, -drawn, 0);
-        drawsByMarket.put(marketId, drawn + draw);
+        long draw = 0;
+        if (amount > 0) {
+            draw = Math.clamp(Math.min(computeCap() - getDrawnAmount(marketId), state.fund.cash - reserve), 0, amount);
+            getBucket(0).drawsByMarket.merge(marketId, draw, Math::addExact);
+        }
+        for (int age = 0; age < BUCKET_COUNT && amount < 0; age++) {
+            Bucket bucket = getBucket(age);
+            if (isOpen(bucket) || !state.hasRules(RulesVersion.V6)) {
+                long refund = Math.clamp(draw - amount - excess, 0, bucket.drawsByMarket.getOrDefault(marketId, 0L));
+                bucket.drawsByMarket.merge(marketId, -refund, Math::addExact);
+                draw -= refund;
+            }
+        }
         excessesByMarket.put(marketId, Math.clamp(excess + amount - draw, 0, MAX_TOTAL));
         reserve += draw;
     }
@@ -121,14 +166,29 @@ final class Insurance {
         return weights;
     }
 
-    private void startWindow(long startMs) {
-        windowStartMs = startMs;
-        drawsByMarket.clear();
-        excessesByMarket.clear();
+    private void openBucket() {
+        if (!isOpen(getBucket(0))) {
+            resetBucket(getBucket(0), state.steadyMs);
+            if (!state.hasRules(RulesVersion.V6)) {
+                excessesByMarket.clear();
+            }
+        } else if (state.hasRules(RulesVersion.V6)) {
+            getBucket(0).timeMs = state.steadyMs;
+        }
     }
 
-    private boolean isWindowOpen() {
-        return windowStartMs != 0 && state.steadyMs < windowStartMs + windowMs;
+    private Bucket getBucket(int age) {
+        long number = state.hasRules(RulesVersion.V6) ? state.steadyMs / Math.ceilDiv(windowMs, 8) : 0;
+        return buckets.get(Math.floorMod(number - age, BUCKET_COUNT));
+    }
+
+    private static void resetBucket(Bucket bucket, long timeMs) {
+        bucket.timeMs = timeMs;
+        bucket.drawsByMarket.clear();
+    }
+
+    private boolean isOpen(Bucket bucket) {
+        return bucket.timeMs != 0 && state.steadyMs < bucket.timeMs + windowMs;
     }
 
     private static long sumValues(Map<Integer, Long> amounts) {

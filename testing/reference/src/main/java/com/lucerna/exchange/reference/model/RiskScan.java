@@ -36,13 +36,12 @@ final class RiskScan {
     private final Liquidation liquidation;
     private final Pricing pricing;
     private final OrderEntry orderEntry;
+    private final Haircut haircut;
     private Phase phase = Phase.IDLE;
     private int cursor;
     private int budget;
     private long scanDeficit;
     private long scanProvisionalDeficit;
-    private long gainTotal;
-    private long provisionalGain;
     private long scanCount;
     private int scanLevel;
 
@@ -59,6 +58,7 @@ final class RiskScan {
         this.registry = registry;
         this.ledger = ledger;
         this.liquidation = liquidation;
+        haircut = new Haircut(state, ledger);
     }
 
     boolean hasPendingWork() {
@@ -98,7 +98,7 @@ final class RiskScan {
                 if (phase == Phase.RANKING) {
                     rankPositions(account);
                 } else {
-                    cutGain(account);
+                    budget -= haircut.visitAccount(account, phase == Phase.MEASURING);
                 }
             }
             if (account == null || phase != Phase.SCANNING || visitAccount(account)) {
@@ -111,7 +111,9 @@ final class RiskScan {
     void returnToVersion5() {
         abandonHaircut();
         scanProvisionalDeficit = 0;
-        provisionalGain = 0;
+        haircut.clearMeasurement();
+        state.insurance.returnToVersion5();
+        state.solvency.clearDriftOffsets();
         state.solvency.provisionalDeficit = 0;
         state.solvency.hasDeferredInThisScan = false;
         state.solvency.hasDeferredInLastScan = false;
@@ -153,16 +155,14 @@ final class RiskScan {
         cursor = FIRST_ACCOUNT_ID;
         if (phase == Phase.SCANNING) {
             endScanning();
-        } else if (phase == Phase.MEASURING && provisionalGain > Math.max(gainTotal, computeShortfall()) / 16) {
-            phase = Phase.IDLE;
         } else if (phase == Phase.MEASURING) {
-            long feePayment = gainTotal > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
-            ledger.chargeHaircut(state.feeAccount, feePayment);
-            long lastDraw = gainTotal > 0 || feePayment > 0 || !state.hasRules(RulesVersion.V5)
-                    ? 0
-                    : Math.min(state.fund.cash - state.insurance.reserve, computeShortfall());
-            state.insurance.addToReserve(lastDraw);
-            phase = gainTotal > 0 || lastDraw > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
+            if (haircut.awaitsMarks()) {
+                phase = Phase.IDLE;
+            } else if (haircut.beginCollecting()) {
+                phase = Phase.COLLECTING;
+            } else if (!haircut.selectNextSource()) {
+                phase = Phase.IDLE;
+            }
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             scanLevel = state.scanLevels.beginScan();
@@ -181,8 +181,8 @@ final class RiskScan {
         scanProvisionalDeficit = 0;
         state.solvency.hasDeferredInLastScan = state.solvency.hasDeferredInThisScan;
         state.solvency.hasDeferredInThisScan = false;
-        gainTotal = 0;
-        provisionalGain = 0;
+        haircut.clearMeasurement();
+        state.insurance.clearCoveredExcess();
         for (Market market : state.markets.values()) {
             market.unsettledFunding = market.scanFunding;
             market.getDeleverageQueue(Side.BUY).clear();
@@ -199,33 +199,15 @@ final class RiskScan {
                 }
             }
         }
-        if (phase == Phase.IDLE && computeShortfall() > 0) {
+        if (phase == Phase.IDLE && state.insurance.computeShortfall() > 0) {
             state.solvency.beginHold(false);
             phase = Phase.MEASURING;
-        } else if (phase == Phase.IDLE && state.solvency.provisionalDeficit > Math.min(state.insurance.computeCap(), state.fund.cash - state.insurance.reserve)) {
+        } else if (phase == Phase.IDLE
+                && state.solvency.provisionalDeficit
+                        > Math.min(state.insurance.computeCap(), state.fund.cash - state.insurance.reserve)) {
             state.solvency.beginHold(false);
         } else if (phase == Phase.IDLE && !hasOutdatedOpenInterest()) {
             state.solvency.endHold();
-        }
-    }
-
-    private long computeShortfall() {
-        return state.insurance.computeShortfall();
-    }
-
-    private void cutGain(Account account) {
-        long payableGain = Math.min(state.solvency.computeHeldGain(account), Math.max(0, account.computeEquity()));
-        long gain = Math.max(0, payableGain - state.staleMarks.computeNotional(account));
-        if (phase == Phase.MEASURING) {
-            provisionalGain = Math.min(MAX_TOTAL, Math.addExact(provisionalGain, payableGain - gain));
-            gainTotal = Math.min(MAX_TOTAL, Math.addExact(gainTotal, gain));
-        } else if (gain > 0) {
-            gainTotal = Math.max(gainTotal, gain);
-            long share = Arithmetic.clampToRange(
-                    Arithmetic.divideCeil(multiply(computeShortfall(), gain), gainTotal), 0, gain);
-            gainTotal -= gain;
-            state.solvency.addGain(account, -share);
-            ledger.chargeHaircut(account, share);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 final class Solvency {
     private final ExchangeState state;
     private final Map<Integer, Long> gainOffsets = new TreeMap<>();
+    private final Map<Integer, Map<Integer, Long>> driftOffsetsByAccount = new TreeMap<>();
     private boolean needsAnotherScan;
 
     boolean isHolding;
@@ -57,7 +58,9 @@ final class Solvency {
             moveSize = Math.max(moveSize, Math.abs(market.scanDrift));
             marginPpm = Math.min(marginPpm, 200_000);
         }
-        if (hasDeferredInThisScan || hasDeferredInLastScan || moveSize > multiply(market.markTicks, marginPpm, 200).longValueExact()) {
+        if (hasDeferredInThisScan
+                || hasDeferredInLastScan
+                || moveSize > multiply(market.markTicks, marginPpm, 200).longValueExact()) {
             beginHold(true);
         }
         market.drift = Math.clamp(Math.addExact(market.drift, nanoticks), -limit, limit);
@@ -72,6 +75,7 @@ final class Solvency {
         if (!needsAnotherScan) {
             isHolding = false;
             gainOffsets.clear();
+            clearDriftOffsets();
             for (Market market : state.markets.values()) {
                 market.drift = market.scanDrift;
                 market.maxFillDrift = 0;
@@ -91,6 +95,9 @@ final class Solvency {
                 market.minFillDrift = Math.min(market.minFillDrift, market.drift);
             }
             long addedLots = Arithmetic.getSign(fill.side()) * fill.lots();
+            if (state.hasRules(RulesVersion.V6) && computeDriftValue(market, -addedLots) != 0) {
+                getDriftOffsets(fill.account()).merge(market.id, computeDriftValue(market, -addedLots), Math::addExact);
+            }
             addGain(
                     fill.account(),
                     market.computeNotional(market.markTicks - fill.priceTicks(), addedLots)
@@ -117,7 +124,23 @@ final class Solvency {
         return isHolding ? Math.max(0, computeGain(account)) : 0;
     }
 
-    private long computeGain(Account account) {
+    /** Returns by market what the account's fills add to the drift of its present positions. */
+    Map<Integer, Long> getDriftOffsets(Account account) {
+        return driftOffsetsByAccount.computeIfAbsent(account.id, _ -> new TreeMap<>());
+    }
+
+    void clearDriftOffsets() {
+        driftOffsetsByAccount.clear();
+    }
+
+    /** Returns the part of the account's gain that is from the moves of {@code market}. */
+    long computeMoveGain(Account account, Market market) {
+        Position position = account.positions.get(market.id);
+        return computeDriftValue(market, position == null ? 0 : position.lots)
+                + getDriftOffsets(account).getOrDefault(market.id, 0L);
+    }
+
+    long computeGain(Account account) {
         return account.getNonzeroPositions().stream()
                 .mapToLong(position -> computeDriftValue(position.market, position.lots))
                 .reduce(gainOffsets.getOrDefault(account.id, 0L), Math::addExact);

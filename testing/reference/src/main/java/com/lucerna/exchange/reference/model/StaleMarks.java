@@ -80,8 +80,7 @@ final class StaleMarks {
         return isHedge
                 ? Math.min(
                         indexLoss,
-                        divideFloor(multiply(staleNet, staleNet), grossNotional)
-                                .longValueExact())
+                        divideFloor(multiply(staleNet, staleNet), grossNotional).longValueExact())
                 : 0;
     }
 }

@@ -107,11 +107,11 @@ public final class GainHold {
             MarketRecord.MAX_FILL_DRIFT.set(record, Math.max(drift, MarketRecord.MAX_FILL_DRIFT.get(record)));
             MarketRecord.MIN_FILL_DRIFT.set(record, Math.min(drift, MarketRecord.MIN_FILL_DRIFT.get(record)));
         }
-        addOffset(
-                accountId,
-                trade.computeEquityChange(side)
-                        - fee
-                        + computeDriftValue(trade.market, -Sides.getSign(side) * trade.lots));
+        long driftOffset = computeDriftValue(trade.market, -Sides.getSign(side) * trade.lots);
+        if (driftOffset != 0 && state.getRules().ordersHaircutSources()) {
+            state.driftOffsets.addAmount(accountId, trade.market.id, driftOffset);
+        }
+        addOffset(accountId, trade.computeEquityChange(side) - fee + driftOffset);
     }
 
     /** Records an insurance payment during a hold. The part that covers a deficit from before the hold is no gain. */
@@ -135,7 +135,8 @@ public final class GainHold {
         return isActive() ? Math.max(0, computeGain(account)) : 0;
     }
 
-    private long computeGain(long account) {
+    /** Returns the gain of an existing account during a hold, which is negative after a loss. */
+    public long computeGain(long account) {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         long gain = getOffset(accountId);
         for (int marketId = 0;
@@ -219,7 +220,7 @@ public final class GainHold {
                 0, -Arithmetic.scalePpbUp(lots * market.unit, MarketRecord.DRIFT.get(market.record) - entryDrift));
     }
 
-    private static long computeDriftValue(Market market, int lots) {
+    public static long computeDriftValue(Market market, int lots) {
         return Arithmetic.scalePpbUp(lots * market.unit, MarketRecord.DRIFT.get(market.record));
     }
 }

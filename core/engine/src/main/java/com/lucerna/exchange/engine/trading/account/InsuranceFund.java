@@ -1,15 +1,16 @@
 package com.lucerna.exchange.engine.trading.account;
 
-import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.InsuranceDraws;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.protocol.Limits;
 
 /**
@@ -26,7 +27,6 @@ public final class InsuranceFund {
     /** journal/insurance-cap.md has the draws from which this was chosen. */
     private static final long DEFAULT_CAP_PPM = 500_000;
 
-    private static final long DEFAULT_WINDOW_MS = 86_400_000;
     /** Sums saturate here, so that they stay within int64. */
     private static final long MAX_TOTAL = 1L << 60;
 
@@ -48,19 +48,18 @@ public final class InsuranceFund {
     }
 
     public long getWindowMs() {
-        long windowMs = GlobalRecord.INSURANCE_WINDOW_MS.get(global);
-        return windowMs == 0 ? DEFAULT_WINDOW_MS : windowMs;
+        return InsuranceDraws.getWindowMs(state);
     }
 
     /** Returns what one market may draw in the present window. The draws of that window do not lower it. */
     public long computeCap() {
-        long drawnTotal = isWindowOpen() ? GlobalRecord.INSURANCE_DRAWN_TOTAL.get(global) : 0;
-        return Arithmetic.multiplyDivideDown(getFreeCash() + drawnTotal, getCapPpm(), Arithmetic.MILLION);
+        return Arithmetic.multiplyDivideDown(
+                getFreeCash() + InsuranceDraws.computeTotal(state), getCapPpm(), Arithmetic.MILLION);
     }
 
     /** Returns what the market has drawn in the present window. */
     public long getDrawnAmount(Market market) {
-        return isWindowOpen() ? MarketRecord.INSURANCE_DRAWN.get(market.record) : 0;
+        return InsuranceDraws.computeDrawn(state, market);
     }
 
     /** Returns the part of the last scan's deficits that the fund lacks or may not pay. */
@@ -126,7 +125,16 @@ public final class InsuranceFund {
                 global, Math.clamp(getReserve() + amount, 0, GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global)));
     }
 
-    /** Solvency precedes the cap, so the fund covers a shortfall that no gain can pay. Returns whether it covers any. */
+    /** Once the reserve covers all claims, no market's winners owe anything. */
+    public void clearCoveredExcess() {
+        if (state.getRules().ordersHaircutSources() && getReserve() == GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global)) {
+            for (Market market : state.markets.changedMarkets.listMarkets()) {
+                market.updateField(MarketRecord.INSURANCE_EXCESS, 0);
+            }
+        }
+    }
+
+    /** Solvency precedes the cap, so the fund covers a shortfall that the gap's gains cannot pay. Returns whether it covers any. */
     public boolean drawBeyondCap() {
         long amount = state.getRules().capsInsuranceByMarket() ? Math.min(getShortfall(), getFreeCash()) : 0;
         addToReserve(amount);
@@ -135,8 +143,8 @@ public final class InsuranceFund {
 
     /** Charges {@code change} to the account's markets by their losses, or else by notional. Returns the sum of their draws. */
     private long divideAmongMarkets(long account, long change) {
-        if (change > 0 && !isWindowOpen()) {
-            openWindow();
+        if (change > 0) {
+            InsuranceDraws.openBucket(state);
         }
         long lossSum = sumWeights(account, /* isByLoss= */ true);
         long remainingWeight = lossSum > 0 ? lossSum : sumWeights(account, /* isByLoss= */ false);
@@ -154,27 +162,24 @@ public final class InsuranceFund {
             drawSum +=
                     change > 0 ? chargeMarket(market, part, cap, getFreeCash() - drawSum) : -refundMarket(market, part);
         }
-        GlobalRecord.INSURANCE_DRAWN_TOTAL.set(
-                global, Math.clamp(GlobalRecord.INSURANCE_DRAWN_TOTAL.get(global) + drawSum, 0, MAX_TOTAL));
         return drawSum;
     }
 
     /** Returns the part of {@code amount} that the market draws. */
-    private static long chargeMarket(Market market, long amount, long cap, long freeCash) {
-        long draw = Math.clamp(cap - MarketRecord.INSURANCE_DRAWN.get(market.record), 0, Math.min(amount, freeCash));
-        MarketRecord.INSURANCE_DRAWN.add(market.record, draw);
+    private long chargeMarket(Market market, long amount, long cap, long freeCash) {
+        long draw = Math.clamp(cap - getDrawnAmount(market), 0, Math.min(amount, freeCash));
+        InsuranceDraws.addDraw(state, market, draw);
+        state.markets.changedMarkets.addMarket(market);
         MarketRecord.INSURANCE_EXCESS.set(
                 market.record, Math.min(MAX_TOTAL, MarketRecord.INSURANCE_EXCESS.get(market.record) + amount - draw));
         return draw;
     }
 
     /** Takes {@code amount} back from the market's excess first, and returns the part that lowers its draw. */
-    private static long refundMarket(Market market, long amount) {
+    private long refundMarket(Market market, long amount) {
         long excessPart = Math.min(amount, MarketRecord.INSURANCE_EXCESS.get(market.record));
-        long refund = Math.min(amount - excessPart, MarketRecord.INSURANCE_DRAWN.get(market.record));
         MarketRecord.INSURANCE_EXCESS.add(market.record, -excessPart);
-        MarketRecord.INSURANCE_DRAWN.add(market.record, -refund);
-        return refund;
+        return InsuranceDraws.refundDraws(state, market, amount - excessPart);
     }
 
     private long sumWeights(long account, boolean isByLoss) {
@@ -192,20 +197,6 @@ public final class InsuranceFund {
         return isByLoss
                 ? GainHold.computeMaxLoss(market, lots)
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());
-    }
-
-    private void openWindow() {
-        GlobalRecord.INSURANCE_WINDOW_START_MS.set(global, state.getSteadyMs());
-        GlobalRecord.INSURANCE_DRAWN_TOTAL.set(global, 0);
-        for (Market market : state.markets.getListedMarkets()) {
-            market.updateField(MarketRecord.INSURANCE_DRAWN, 0);
-            market.updateField(MarketRecord.INSURANCE_EXCESS, 0);
-        }
-    }
-
-    private boolean isWindowOpen() {
-        long startMs = GlobalRecord.INSURANCE_WINDOW_START_MS.get(global);
-        return startMs != 0 && state.getSteadyMs() - startMs < getWindowMs();
     }
 
     private void addToClaim(long account, long amount) {

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.market;
 
-import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
@@ -14,6 +13,7 @@ import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.IsolatedMargin;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;

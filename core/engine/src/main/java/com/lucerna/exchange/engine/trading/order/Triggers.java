@@ -284,8 +284,7 @@ public final class Triggers {
             return 0;
         }
         long extension = state.knownOrders.getExtension(order);
-        if (isPriceProtected(extension, market)
-                || OutagePrices.defersOrder(state, order, market)) {
+        if (isPriceProtected(extension, market) || OutagePrices.defersOrder(state, order, market)) {
             deferOrder(order, market);
             return 0;
         }

@@ -1,11 +1,14 @@
 package com.lucerna.exchange.engine.trading.risk;
 
-import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.MarginSettings;
+import com.lucerna.exchange.engine.state.ScanLevels;
+import com.lucerna.exchange.engine.state.ScanPhases;
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
@@ -13,21 +16,18 @@ import com.lucerna.exchange.protocol.Limits;
 
 /** Collects what the insurance fund does not cover from the held gains, in proportion. {@link RiskScan} walks the accounts. */
 final class Haircut {
-    /** Sums saturate here, so that they stay within int64. */
-    private static final long MAX_TOTAL = 1L << 60;
-
     /** A haircut waits for provisional gains above this fraction of both the other gains and the shortfall. */
     private static final int PROVISIONAL_GAIN_DIVISOR = 16;
 
     private final ExchangeState state;
     private final long global;
-    private final MarginCalculator margin;
+    private final PayableGains gains;
     private final GainHold hold;
     private final Ledger ledger;
 
     Haircut(ExchangeState state, MarginCalculator margin, GainHold hold, Ledger ledger) {
         this.state = state;
-        this.margin = margin;
+        gains = new PayableGains(state, margin, hold);
         this.hold = hold;
         this.ledger = ledger;
         global = state.global;
@@ -51,53 +51,88 @@ final class Haircut {
         GlobalRecord.SCAN_PROVISIONAL_DEFICIT.set(global, 0);
         GlobalRecord.GAIN_TOTAL.set(global, 0);
         GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
+        GlobalRecord.HAIRCUT_SOURCE.set(global, PayableGains.GAP_GAINS);
+        ledger.getInsuranceFund().clearCoveredExcess();
     }
 
     long getShortfall() {
         return ledger.getInsuranceFund().getShortfall();
     }
 
-    void measureGain(long account) {
-        long gain = computePayableGain(account);
-        long provisionalGain = computeProvisionalGain(account, gain);
-        addSaturating(GlobalRecord.GAIN_TOTAL, gain - provisionalGain);
-        addSaturating(GlobalRecord.PROVISIONAL_GAIN, provisionalGain);
-    }
-
-    /** Returns whether the other payers would bear more than a small part of the share of provisional gains. */
-    boolean awaitsMarks() {
-        return GlobalRecord.PROVISIONAL_GAIN.get(global)
-                > Math.max(GlobalRecord.GAIN_TOTAL.get(global), getShortfall()) / PROVISIONAL_GAIN_DIVISOR;
-    }
-
-    private long computeProvisionalGain(long account, long gain) {
-        return gain == 0 ? 0 : Math.min(gain, StaleMarks.computeNotional(state, account));
-    }
-
-    boolean hasGains() {
-        return GlobalRecord.GAIN_TOTAL.get(global) > 0;
-    }
-
-    void collectShare(long account) {
-        long gain = computePayableGain(account);
-        gain -= computeProvisionalGain(account, gain);
-        if (gain == 0) {
-            return;
+    /** Returns the cost beyond that of a visit. */
+    int measureGain(long account) {
+        if (!evaluateGains(account)) {
+            return 0;
         }
+        addSaturating(GlobalRecord.GAIN_TOTAL, gains.certainGain);
+        addSaturating(GlobalRecord.PROVISIONAL_GAIN, gains.provisionalGain);
+        return gains.cost;
+    }
+
+    /** Returns the next phase. The exchange pays before the gains of other markets do. */
+    int endMeasuring() {
+        long gainTotal = GlobalRecord.GAIN_TOTAL.get(global);
+        if (GlobalRecord.PROVISIONAL_GAIN.get(global)
+                > Math.max(gainTotal, getShortfall()) / PROVISIONAL_GAIN_DIVISOR) {
+            return ScanPhases.IDLE;
+        }
+        if (gainTotal > 0 || (getSource() != PayableGains.GAP_GAINS && collectFromExchange())) {
+            return ScanPhases.COLLECTING;
+        }
+        if (getSource() == PayableGains.ALL_GAINS) {
+            return ScanPhases.IDLE;
+        }
+        GlobalRecord.HAIRCUT_SOURCE.set(global, getSource() + 1);
+        GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
+        return ScanPhases.MEASURING;
+    }
+
+    /** Returns the cost beyond that of a visit. */
+    int collectShare(long account) {
+        if (!evaluateGains(account)) {
+            return 0;
+        }
+        long gain = gains.certainGain;
         long total = Math.max(gain, GlobalRecord.GAIN_TOTAL.get(global));
-        long share = Math.min(gain, Arithmetic.multiplyDivideUp(getShortfall(), gain, total));
+        long share = gain == 0 ? 0 : Math.min(gain, Arithmetic.multiplyDivideUp(getShortfall(), gain, total));
         GlobalRecord.GAIN_TOTAL.set(global, total - gain);
-        if (share > 0) {
-            hold.addOffset(AccountRecord.ACCOUNT_ID.get(account), -share);
-            ledger.chargeHaircut(account, share);
+        for (int i = 0; share > 0; i++) {
+            long payment = Math.min(share, gains.maxPayments[i]);
+            if (payment > 0) {
+                hold.addOffset(AccountRecord.ACCOUNT_ID.get(gains.payers[i]), -payment);
+                ledger.chargeHaircut(gains.payers[i], payment);
+                share -= payment;
+            }
         }
+        return gains.cost;
+    }
+
+    /** Returns false for an isolated account whose holder the phase has visited. It makes an idle holder active. */
+    private boolean evaluateGains(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        long holder = account;
+        if (MarginSettings.isIsolated(accountId) && state.getRules().ordersHaircutSources()) {
+            holder = state.accounts.getAccount(state.marginSettings.getHolderId(accountId));
+            if (AccountRecord.SCAN_LEVEL.get(holder) != ScanLevels.IDLE) {
+                return false;
+            }
+            state.accounts.setScanLevel(holder, ScanLevels.AT_RISK);
+        }
+        gains.evaluateHolder(holder, getSource());
+        return true;
+    }
+
+    private int getSource() {
+        return state.getRules().ordersHaircutSources()
+                ? GlobalRecord.HAIRCUT_SOURCE.get(global)
+                : PayableGains.ALL_GAINS;
     }
 
     /**
-     * When no gain is left, the fee account pays, and then the rest of the fund. In the other order a winner could empty the
-     * fund by spending its gain on fees. Returns whether either paid anything.
+     * The fee account pays, and then the rest of the fund. In the other order a winner could empty the fund by spending its gain
+     * on fees. Returns whether either paid anything.
      */
-    boolean collectFromExchange() {
+    private boolean collectFromExchange() {
         long amount = Math.min(getShortfall(), ledger.publishFeeCash());
         if (amount > 0) {
             ledger.chargeHaircut(state.accounts.getAccount(Limits.FEE_ACCOUNT_ID), amount);
@@ -105,16 +140,7 @@ final class Haircut {
         return amount > 0 || ledger.getInsuranceFund().drawBeyondCap();
     }
 
-    private long computePayableGain(long account) {
-        long gain = hold.computeHeldGain(account);
-        if (gain == 0) {
-            return 0;
-        }
-        margin.evaluateAccount(account);
-        return Math.clamp(margin.equity, 0, gain);
-    }
-
     private void addSaturating(Field.Int64 field, long amount) {
-        field.add(global, Math.min(amount, MAX_TOTAL - field.get(global)));
+        field.set(global, PayableGains.addSaturating(field.get(global), amount));
     }
 }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.risk;
 
-import com.lucerna.exchange.engine.state.StaleMarks;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.BinomialHeap;
@@ -18,6 +17,7 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading.risk;
 
-import com.lucerna.exchange.engine.state.StaleMarks;
 import static com.lucerna.exchange.engine.state.ScanPhases.COLLECTING;
 import static com.lucerna.exchange.engine.state.ScanPhases.IDLE;
 import static com.lucerna.exchange.engine.state.ScanPhases.MEASURING;
@@ -21,6 +20,7 @@ import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
@@ -124,8 +124,8 @@ public final class RiskScan {
             budget -= computeVisitCost(phase, positionCount);
             switch (phase) {
                 case RANKING -> rankPositions(account);
-                case MEASURING -> haircut.measureGain(account);
-                case COLLECTING -> haircut.collectShare(account);
+                case MEASURING -> budget -= haircut.measureGain(account);
+                case COLLECTING -> budget -= haircut.collectShare(account);
                 default -> {}
             }
             if (phase != SCANNING || visitAccount(account, positionCount)) {
@@ -163,7 +163,7 @@ public final class RiskScan {
     private void endPhase(int phase) {
         int nextPhase = switch (phase) {
             case SCANNING -> endScanning();
-            case MEASURING -> !haircut.awaitsMarks() && (haircut.hasGains() || haircut.collectFromExchange()) ? COLLECTING : IDLE;
+            case MEASURING -> haircut.endMeasuring();
             default -> beginScanning();
         };
         GlobalRecord.SCAN_PHASE.set(global, nextPhase);

@@ -1,0 +1,135 @@
+package com.lucerna.exchange.engine.trading.risk;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.AccountState;
+import com.lucerna.exchange.engine.state.DriftOffsetRecord;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.MarginSettingRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.StaleMarks;
+import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+
+/** Computes what a haircut may take from a holder and its isolated accounts, or before rules version 6 from one account. */
+final class PayableGains {
+    /** The source of the gains from the moves of the markets that have an excess. */
+    static final int GAP_GAINS = 0;
+
+    /** All but the gains from the moves of other markets. A gap's winner can pass its gain on by trading away from the mark. */
+    static final int TRADE_GAINS = 1;
+
+    static final int ALL_GAINS = 2;
+
+    /** Sums saturate here, so that they stay within int64. */
+    private static final long MAX_TOTAL = 1L << 60;
+
+    private static final int OFFSETS_PER_COST = 4;
+
+    // The results of the last call of evaluateHolder. The arrays have the accounts with a gain, and the most that each
+    // can pay.
+    final long[] payers = new long[EngineLimits.MAX_MARKET_ID + 1];
+    final long[] maxPayments = new long[payers.length];
+    long certainGain;
+    long provisionalGain;
+    int cost;
+
+    private final ExchangeState state;
+    private final MarginCalculator margin;
+    private final GainHold hold;
+    private int payerCount;
+    private long gainSum;
+    private long sourceSum;
+    private long lossSum;
+    private long staleNotional;
+
+    PayableGains(ExchangeState state, MarginCalculator margin, GainHold hold) {
+        this.state = state;
+        this.margin = margin;
+        this.hold = hold;
+    }
+
+    void evaluateHolder(long holder, int source) {
+        payerCount = 0;
+        gainSum = 0;
+        sourceSum = 0;
+        lossSum = 0;
+        staleNotional = 0;
+        cost = 0;
+        addAccount(holder, source);
+        if (state.getRules().ordersHaircutSources()) {
+            for (long setting = state.marginSettings.findFirstSetting(AccountRecord.ACCOUNT_ID.get(holder));
+                    setting != NO_RECORD;
+                    setting = state.marginSettings.findNextSetting(setting)) {
+                cost++;
+                if (state.accounts.hasRecord(MarginSettingRecord.ISOLATED_ID.get(setting))) {
+                    addAccount(state.marginSettings.getIsolatedAccount(setting), source);
+                }
+            }
+        }
+        long netGain = Math.max(0, gainSum - lossSum);
+        certainGain = Math.clamp(netGain - staleNotional, 0, sourceSum);
+        provisionalGain = Math.min(netGain, sourceSum) - certainGain;
+    }
+
+    private void addAccount(long account, int source) {
+        staleNotional = addSaturating(staleNotional, StaleMarks.computeNotional(state, account));
+        long gain = hold.computeGain(account);
+        if (gain == 0) {
+            return;
+        }
+        margin.evaluateAccount(account);
+        if (gain < 0) {
+            // The holder does not bear a deficit.
+            lossSum = addSaturating(lossSum, Math.max(0, -gain + Math.min(0, margin.equity)));
+            return;
+        }
+        long payableGain = Math.clamp(margin.equity, 0, gain);
+        long maxPayment = source == ALL_GAINS
+                ? payableGain
+                : Math.clamp(computeSourceGain(account, gain, source), 0, payableGain);
+        gainSum = addSaturating(gainSum, payableGain);
+        sourceSum = addSaturating(sourceSum, maxPayment);
+        payers[payerCount] = account;
+        maxPayments[payerCount++] = maxPayment;
+    }
+
+    private long computeSourceGain(long account, long gain, int source) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        long gapGain = 0;
+        long otherGain = 0;
+        for (int marketId = 0;
+                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            long amount = GainHold.computeDriftValue(
+                    market, PositionRecord.LOTS.get(state.accounts.getPosition(accountId, marketId)));
+            gapGain += hasExcess(marketId) ? amount : 0;
+            otherGain += hasExcess(marketId) ? 0 : amount;
+        }
+        int offsetCount = 0;
+        int marketId = 0;
+        for (long record;
+                (record = state.driftOffsets.findRecordAfter(accountId, marketId)) != NO_RECORD;
+                offsetCount++) {
+            marketId = DriftOffsetRecord.MARKET_ID.get(record);
+            long amount = DriftOffsetRecord.AMOUNT.get(record);
+            gapGain += hasExcess(marketId) ? amount : 0;
+            otherGain += hasExcess(marketId) ? 0 : amount;
+        }
+        cost += offsetCount / OFFSETS_PER_COST;
+        // Earlier haircuts have lowered only the whole gain.
+        return source == GAP_GAINS ? Math.min(gapGain, gain - otherGain) : gain - otherGain;
+    }
+
+    private boolean hasExcess(int marketId) {
+        return MarketRecord.INSURANCE_EXCESS.get(state.markets.getMarket(marketId).record) > 0;
+    }
+
+    static long addSaturating(long total, long amount) {
+        return total + Math.min(amount, MAX_TOTAL - total);
+    }
+}
