@@ -41,6 +41,20 @@ follows the index no faster than liquidations, and then anyone can trade against
 A daily limit on the fund was built in 6874b351 and removed in 08858a1, because it only moved the loss to honest winners. Margin tiers, position
 limits and the open-interest cap bound the amount. From rules version 5 [a cap for each market](../insurance-cap.md) keeps one gap from emptying the fund for the others.
 
+## The bound under rules version 6
+
+Let D be the pair's deficit, G its gain in the gap's market, H the other winners' gains there, and C the market's cap. Those gains [pay D - C in proportion](r6-k06-haircut-in-another-market.md), so the pair's profit is
+C + (D - C) * H / (G + H). D is at most G, so that is below C + H at any size, with no setting. Other traders lose only gains of that same gap, and the fund at most half.
+An owner that also moves G to a third account, through a hedge in a second market that gaps too, reaches the fee account and the rest of the fund.
+
+A default limit of open interest L cannot lower this bound without a worse fault:
+
+- A pair has no price risk, so it can hold all of L for two fees and the margin. Then nobody else can open a position. Any L that an owner can afford is such a denial of service, and a larger one does not bind that owner.
+- An L that the fund covers is 0 for a new exchange, whose fund is empty. And no L covers a short, whose loss has no bound.
+- Limits and margin tiers for each account do not bind an owner of many accounts.
+
+So the limit stays a choice of the administrator, who knows the market's size and can halt it.
+
 ## Cost
 
 The part that is fixed costs more deleveraging, as above. The rest has no change, and so no cost.
@@ -49,3 +63,4 @@ The part that is fixed costs more deleveraging, as above. The rest has no change
 
 `SolvencyScenarioTest.fundPaysForTheDeficitOfAPriceGapButNotForSlippage` failed before the change.
 `oneOwnerOfBothSidesGainsNothingFromAPriceGap` shows the rest, as an expected failure.
+`HaircutOrderScenarioTest.ownerOfBothSidesGainsAtMostTheCapAndTheOtherWinnersGains` checks the bound over a hundredfold range of sizes.

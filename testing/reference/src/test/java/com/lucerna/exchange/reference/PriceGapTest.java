@@ -1,5 +1,11 @@
 package com.lucerna.exchange.reference;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Collectors;
+import java.util.Set;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
@@ -54,6 +60,43 @@ final class PriceGapTest {
                     .as("accounts below their margin after gapPercent=%d", gapPercent)
                     .isEmpty();
         }
+    }
+
+    /** At 87.10 a net long of 58 lots is 0.79 under its margin, and three ticks restore that. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void breachedAccountKeepsItsPositionsOnlyIfThePriceRestoresItsMargin(int recoveryTicks) {
+        openPositions();
+        reportAllPrices(8_710);
+        Set<Integer> breachedIds = findBreachedIds();
+        reportAllPrices(8_710 + recoveryTicks);
+        Set<Integer> remainingIds = findBreachedIds();
+        driver.drainPendingWork();
+        Set<Integer> tradedIds = Output.selectMessages(driver.takeOutputs(), FillEventDecoder.class).stream()
+                .map(FillEventDecoder::accountId)
+                .collect(Collectors.toSet());
+
+        assertThat(findBreachedIds()).isEmpty();
+        assertThat(remainingIds).isNotEmpty().isSubsetOf(tradedIds);
+        assertThat(tradedIds.containsAll(breachedIds))
+                .as("every breached account has traded")
+                .isEqualTo(recoveryTicks == 0);
+    }
+
+    private Set<Integer> findBreachedIds() {
+        return IntStream.range(FIRST_TRADER_ID, FIRST_TRADER_ID + ACCOUNT_COUNT)
+                .mapToObj(driver::queryAccount)
+                .filter(account -> account.equity() < account.maintenanceMargin())
+                .map(AccountReplyDecoder::accountId)
+                .collect(Collectors.toSet());
+    }
+
+    private void reportAllPrices(long priceTicks) {
+        driver.sendCommand(
+                ORACLE_ID,
+                Commands.encodePriceReport(IntStream.rangeClosed(1, MARKET_COUNT)
+                        .boxed()
+                        .collect(Collectors.toMap(marketId -> marketId, _ -> priceTicks))));
     }
 
     /** A move of one tick can take an account just below its margin, until the next scan. */
