@@ -17,3 +17,15 @@ Independent model testers read these in the code. Those that were bugs have thei
 
 **A deposit beyond 2^59 in all credits nothing, and one for an invalid id goes to account 0.** No bug: those rules only make the engine total. Deposits come from the registry alone, which refuses both before it debits
 a wallet, with `SUPPLY_LIMIT` and `INVALID_REQUEST` (`Ledger.insertDeposit`, `LedgerTest.refusedFundingHasNoPartialEffect`). Its limits are the engine's.
+
+**The stale leverage cache diverges in an upgrade or a single restart.** It did, and [r6-engine-01](bugs/r6-engine-01-leverage-cache.md) fixed both. `CacheTwinTest` compares engines with and without reads and restores.
+
+**Parallel windows trust that cache.** They read the same sums, which the one setter of the leverage now discards. `ParallelWindowTest` changes leverages and margin modes between its windows, and compares them with the serial and the reference engine.
+They have not run under such changes on real processes.
+
+**Other accounts' due stops decide whether an account is liquidated first.** Fixed with [r6-engine-05](bugs/r6-engine-05-deferred-stops-delay-other-stops.md).
+
+**Deferred stops keep work pending without end.** True, and by reading it loses nothing. Each report starts a round of one batch for every 32 deferred stops, so enough of them fill the time between reports.
+The slices are bounded, other holders' retries take turns with them, and the leader logs an empty batch only while it has no input and few batches outstanding. So the log grows no faster than under a steady flow of orders. That rate was not measured.
+
+**Removals of tied and reduce-only orders have no budget.** [Confirmed, and open](bugs/r6-engine-lead-08-trimming-has-no-budget.md).
