@@ -43,8 +43,8 @@ final class HaircutOrderScenarioTest extends ScenarioSupport {
         executeTrade(2, C, D, 100, 100);
         movePrices(Map.of(1, 6_100L, 2, 11_000L));
 
-        checkProfits(/* profitOfB= */ 2_000 + fundCash / 2, /* profitOfC= */ 1_000);
-        assertThat(getCash(FUND)).isEqualTo(convertToCash(fundCash / 2));
+        checkProfits(/* profitOfB= */ 2_000 + fundCash / 2.0, /* profitOfC= */ 1_000);
+        assertThat(getCash(FUND)).isEqualTo(convertToCash(fundCash / 2.0));
     }
 
     @Test
@@ -139,13 +139,13 @@ final class HaircutOrderScenarioTest extends ScenarioSupport {
     @ValueSource(ints = {200, 2_000, 20_000})
     void ownerOfBothSidesGainsAtMostTheCapAndTheOtherWinnersGains(int lots) {
         driver.depositCash(FUND, convertToCash(2_000));
-        driver.depositCash(A, convertToCash(10L * lots - 2_000));
+        driver.depositCash(A, convertToCash(10.0 * lots - 2_000));
         executeTrade(1, A, B, lots, 100);
         executeTrade(1, D, C, 10, 100);
         executeTrade(2, E, D, 1_000, 100);
         movePrices(Map.of(1, 5_000L, 2, 11_000L));
 
-        assertThat(getProfit(B) - convertToCash(10L * lots)).isBetween(convertToCash(1_000), convertToCash(1_500));
+        assertThat(getProfit(B) - convertToCash(10.0 * lots)).isBetween(convertToCash(1_000), convertToCash(1_500));
         assertThat(getCash(FUND)).isEqualTo(convertToCash(1_000));
         assertThat(getProfit(E)).isEqualTo(convertToCash(10_000));
     }

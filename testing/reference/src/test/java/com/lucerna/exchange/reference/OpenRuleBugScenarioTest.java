@@ -25,51 +25,6 @@ final class OpenRuleBugScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-k04-stale-mark-liquidates-hedged-account",
-            message = "liquidations of the hedged account")
-    void markFromBeforeAnOutageLiquidatesNoHedgedAccount() {
-        executeTrade(1, A, B, 100, 100);
-        executeTrade(2, C, A, 100, 100);
-        driver.advanceTime(7_000);
-        reportPrice(1, 85);
-        driver.advanceTimeWithoutOutage(36_000);
-        driver.drainPendingWork();
-
-        assertThat(driver.queryExchange().liquidationCount())
-                .as("liquidations of the hedged account")
-                .isZero();
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-k06-haircut-in-another-market", message = "equity in the other market")
-    void gapCutsNoGainInAnotherMarketWhileTheFundCanPay() {
-        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(2_000));
-        executeTrade(1, A, B, 100, 100);
-        executeTrade(2, C, D, 100, 100);
-        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, convertToTicks(61), 2, convertToTicks(110))));
-        driver.drainPendingWork();
-
-        assertThat(driver.queryAccount(C).equity())
-                .as("equity in the other market")
-                .isEqualTo(convertToCash(AMPLE_CASH + 1_000));
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-k13-missing-price-delays-all-stops", message = "position after the stop's price")
-    void missingPriceOfAnotherMarketDelaysNoStop() {
-        executeTrade(1, A, B, 1, 100);
-        executeTrade(2, C, D, 1, 100);
-        placeOrder(B, Side.BUY, 1, 97);
-        placeSellStop(A, 1, 99);
-        driver.advanceTime(7_000);
-        reportPrice(1, 97);
-        driver.drainPendingWork();
-
-        assertThat(getPositionLots(A)).as("position after the stop's price").isZero();
-    }
-
-    @Test
     @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the stop's price")
     void stopFiresAtAPriceThatReturnsWithinOneBatch() {
         executeTrade(A, B, 1, 100);

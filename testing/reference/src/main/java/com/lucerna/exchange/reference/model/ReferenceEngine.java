@@ -314,6 +314,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public void setRulesVersion(int rulesVersion) {
         if (state.hasRules(RulesVersion.V6) && rulesVersion < RulesVersion.V6) {
             idempotency.downgradeTransfers();
+            riskScan.returnToVersion5();
         }
         if (Math.min(state.rulesVersion, rulesVersion) < RulesVersion.V5) {
             registry.clearVersion5Fields();
