@@ -1,11 +1,13 @@
 # A return to rules version 4 resets the insurance cap
 
-State: open.
+State: fixed.
 
 A model tester showed it on real processes. The cap was 100,000 ppm. After handoffs to version 4 and back it was 500,000, with no warning.
 
-**Cause.** The return clears the cap and its window, and `ExchangeState.getMinRulesVersion` does not test them.
+**Cause.** The return clears the cap and its window, and `ExchangeState.getMinRulesVersion` did not test them.
 
-**What a fix needs.** No fix was built. Only the decision to hand off may test them. `setRulesVersion` throws below the minimum version, so raising that would stop the replay of a log that already has such a return.
+**Fix.** A handoff below version 5 aborts while the cap or the window differs from its default. Only that decision tests them: `setRulesVersion` must still replay a log that has such a return.
 
-**Test.** `OpenRuleBugScenarioTest.insuranceCapOutlastsTheEarliestPossibleReturn`, an expected failure.
+**Cost.** The administrator sets both back to their defaults before a return. The draws of the last window are still forgotten, since version 4 has no cap, and any trader could otherwise block the return.
+
+**Tests.** `InsuranceCapScenarioTest.insuranceCapOutlastsTheEarliestPossibleReturn`, which was the expected failure, and the two tests after it.

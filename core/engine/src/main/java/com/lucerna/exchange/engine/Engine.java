@@ -99,7 +99,7 @@ public interface Engine extends AutoCloseable {
     /**
      * Selects the rules for the following batches. The version is not part of the engine's snapshot.
      *
-     * @throws IllegalArgumentException if the version is not supported, or is below {@link #getMinRulesVersion()}
+     * @throws IllegalArgumentException if the version is not supported, or cannot hold the accounts and orders that {@link #getMinRulesVersion()} counts
      */
     void setRulesVersion(int rulesVersion);
 

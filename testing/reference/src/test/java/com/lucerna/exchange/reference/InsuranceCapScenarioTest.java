@@ -241,6 +241,36 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         checkOutcome(fundCash, haircut);
     }
 
+    @Test
+    void insuranceCapOutlastsTheEarliestPossibleReturn() {
+        driver.administerExchange(Commands.encodeInsuranceCap(/* capPpm= */ 100_000, /* windowMs= */ 86_400_000));
+        executor.setRulesVersion(Math.max(RulesVersion.V4, executor.getMinRulesVersion()));
+        executor.setRulesVersion(RulesVersion.CURRENT);
+
+        assertThat(driver.queryExchange().insuranceCapPpm())
+                .as("insurance cap after the return")
+                .isEqualTo(100_000);
+    }
+
+    @Test
+    void defaultCapAllowsAReturnToRulesVersion4Again() {
+        driver.administerExchange(Commands.encodeInsuranceCap(500_000, DAY_MS / 2));
+        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.V5);
+
+        driver.administerExchange(Commands.encodeInsuranceCap(500_000, DAY_MS));
+        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.OLDEST);
+    }
+
+    @Test
+    void loggedReturnThatResetTheCapStillReplays() {
+        executor.setRulesVersion(RulesVersion.V5);
+        driver.administerExchange(Commands.encodeInsuranceCap(100_000, DAY_MS));
+        executor.setRulesVersion(RulesVersion.V4);
+        executor.setRulesVersion(RulesVersion.V5);
+
+        assertThat(driver.queryExchange().insuranceCapPpm()).isEqualTo(500_000);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 1000", "1000001, 1000", "1, 999", "1, 2678400001"})
     void settingOutOfRangeChangesNothing(int capPpm, long windowMs) {

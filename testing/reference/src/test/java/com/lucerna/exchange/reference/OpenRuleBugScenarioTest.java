@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
@@ -46,17 +45,5 @@ final class OpenRuleBugScenarioTest extends ScenarioSupport {
         assertThat(driver.sendCommand(A, Commands.encodeLeverage(1, 5)).code()).isEqualTo(ResultCode.OK);
 
         assertThat(executor.getMinRulesVersion()).as("earliest rules version").isLessThanOrEqualTo(RulesVersion.V4);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-ops-02-return-resets-insurance-cap", message = "insurance cap after the return")
-    void insuranceCapOutlastsTheEarliestPossibleReturn() {
-        driver.administerExchange(Commands.encodeInsuranceCap(/* capPpm= */ 100_000, /* windowMs= */ 86_400_000));
-        executor.setRulesVersion(Math.max(RulesVersion.V4, executor.getMinRulesVersion()));
-        executor.setRulesVersion(RulesVersion.CURRENT);
-
-        assertThat(driver.queryExchange().insuranceCapPpm())
-                .as("insurance cap after the return")
-                .isEqualTo(100_000);
     }
 }

@@ -116,6 +116,11 @@ public final class ExchangeState implements Cloneable {
 
     /** Returns the earliest rules version that can hold the state without a loss. */
     public int getMinRulesVersion() {
+        return InsuranceDraws.hasDefaultLimits(this) ? getMinReplayVersion() : RulesVersion.V5;
+    }
+
+    /** Omits the insurance cap, because the logs of earlier releases can have a return that reset it. */
+    private int getMinReplayVersion() {
         // Every sub-account, created key and risk control comes from a key with one of these scopes.
         if (sessions.hasOwnerScopes
                 || feeTiers.table.getRecordCount() > 0
@@ -143,7 +148,7 @@ public final class ExchangeState implements Cloneable {
 
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
-        if (rulesVersion < getMinRulesVersion()) {
+        if (rulesVersion < getMinReplayVersion()) {
             throw new IllegalArgumentException(
                     "the ids or orders in use exceed the limits of rulesVersion=" + rulesVersion);
         }

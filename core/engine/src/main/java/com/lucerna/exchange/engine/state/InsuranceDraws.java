@@ -12,12 +12,24 @@ import java.util.stream.IntStream;
 public final class InsuranceDraws {
     private static final int BUCKET_COUNT = 9;
 
+    /** journal/insurance-cap.md has the draws from which this was chosen. */
+    private static final long DEFAULT_CAP_PPM = 500_000;
+
     private static final long DEFAULT_WINDOW_MS = 86_400_000;
 
     /** A total saturates here, so that it stays within int64. */
     private static final long MAX_TOTAL = 1L << 60;
 
     private InsuranceDraws() {}
+
+    static boolean hasDefaultLimits(ExchangeState state) {
+        return getCapPpm(state) == DEFAULT_CAP_PPM && getWindowMs(state) == DEFAULT_WINDOW_MS;
+    }
+
+    public static long getCapPpm(ExchangeState state) {
+        long capPpm = GlobalRecord.INSURANCE_CAP_PPM.get(state.global);
+        return capPpm == 0 ? DEFAULT_CAP_PPM : capPpm;
+    }
 
     public static long getWindowMs(ExchangeState state) {
         long windowMs = GlobalRecord.INSURANCE_WINDOW_MS.get(state.global);

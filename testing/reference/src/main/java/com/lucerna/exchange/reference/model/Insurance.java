@@ -38,6 +38,10 @@ final class Insurance {
         this.state = state;
     }
 
+    boolean hasDefaultLimits() {
+        return capPpm == DEFAULT_CAP_PPM && windowMs == DEFAULT_WINDOW_MS;
+    }
+
     long computeCap() {
         long base = state.fund.cash
                 - reserve

@@ -24,9 +24,6 @@ public final class InsuranceFund {
     public static final long MIN_WINDOW_MS = 1_000;
     public static final long MAX_WINDOW_MS = 31 * 86_400_000L;
 
-    /** journal/insurance-cap.md has the draws from which this was chosen. */
-    private static final long DEFAULT_CAP_PPM = 500_000;
-
     /** Sums saturate here, so that they stay within int64. */
     private static final long MAX_TOTAL = 1L << 60;
 
@@ -43,8 +40,7 @@ public final class InsuranceFund {
     }
 
     public long getCapPpm() {
-        long capPpm = GlobalRecord.INSURANCE_CAP_PPM.get(global);
-        return capPpm == 0 ? DEFAULT_CAP_PPM : capPpm;
+        return InsuranceDraws.getCapPpm(state);
     }
 
     public long getWindowMs() {
