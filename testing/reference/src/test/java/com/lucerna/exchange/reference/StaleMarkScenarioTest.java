@@ -121,7 +121,7 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         int draw = Math.min(1_000, fundCash / 2);
         assertThat(getCash(A)).isZero();
         assertThat(getCash(FUND)).isEqualTo(convertToCash(fundCash - draw));
-        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000 + draw));
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000.0 + draw));
         assertThat(getCash(C)).isEqualTo(convertToCash(AMPLE_CASH));
     }
 
@@ -134,7 +134,7 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         moveMark(1, 70);
         executeTrade(1, B, D, 100, 70);
 
-        assertThat(driver.queryAccount(B).withdrawable()).isEqualTo(convertToCash(AMPLE_CASH + 3_000 - heldGain));
+        assertThat(driver.queryAccount(B).withdrawable()).isEqualTo(convertToCash(AMPLE_CASH + 3_000.0 - heldGain));
         assertThat(driver.queryAccount(FUND).withdrawable()).isEqualTo(convertToCash(Math.max(0, fundCash - 1_000)));
     }
 
