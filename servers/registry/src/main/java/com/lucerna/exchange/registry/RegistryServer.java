@@ -2,6 +2,7 @@ package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
@@ -28,12 +29,14 @@ public final class RegistryServer implements AutoCloseable {
     private final EventLoopGroup eventLoops = EventLoops.createLoops("registry", THREAD_COUNT);
     private final RequestScheduler scheduler = new RequestScheduler();
     private final InetSocketAddress boundAddress;
+    private final RevocationList revocations;
 
     public RegistryServer(StoredRegistry stored, InetSocketAddress address, SslContext tls) {
         this(new ReplicaRoutes(stored), address, tls, new UploadBudget());
     }
 
     RegistryServer(Routes routes, InetSocketAddress address, SslContext tls, UploadBudget uploads) {
+        revocations = RevocationHandler.getRevocations(tls);
         var connections = new SourceQuota<Channel>(MAX_CONNECTIONS);
         try {
             boundAddress = (InetSocketAddress) ServerChannels.bindServer(
@@ -74,6 +77,11 @@ public final class RegistryServer implements AutoCloseable {
         } catch (SSLException | IllegalArgumentException e) {
             throw new UserInputException("cannot load the registry's TLS key: " + e.getMessage(), e);
         }
+    }
+
+    long reloadManifestVersion() {
+        revocations.refreshEntries();
+        return revocations.findManifest().orElseThrow().getVersion();
     }
 
     public InetSocketAddress getAddress() {

@@ -7,10 +7,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AttributeKey;
+import io.netty.util.ReferenceCountUtil;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /** Closes a connection once the certificate of its client is revoked. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
@@ -18,10 +20,15 @@ final class RevocationHandler extends ChannelInboundHandlerAdapter {
     private static final AttributeKey<RevocationList> REVOCATIONS = AttributeKey.valueOf("revocations");
 
     private final RevocationList revocations;
+    private @Nullable X509Certificate peerCertificate;
 
     /** {@code tls} must have passed through {@link #attachRevocations}. */
     RevocationHandler(SslContext tls) {
-        revocations = tls.attributes().attr(REVOCATIONS).get();
+        revocations = getRevocations(tls);
+    }
+
+    static RevocationList getRevocations(SslContext tls) {
+        return tls.attributes().attr(REVOCATIONS).get();
     }
 
     static SslContext attachRevocations(SslContext tls, RevocationList revocations) {
@@ -35,12 +42,23 @@ final class RevocationHandler extends ChannelInboundHandlerAdapter {
             SSLSession session =
                     context.pipeline().get(SslHandler.class).engine().getSession();
             try {
-                checkCertificate(context, (X509Certificate) session.getPeerCertificates()[0]);
+                peerCertificate = (X509Certificate) session.getPeerCertificates()[0];
+                checkCertificate(context, peerCertificate);
             } catch (SSLPeerUnverifiedException _) {
                 // An anonymous client has no certificate.
             }
         }
         context.fireUserEventTriggered(event);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (peerCertificate != null && revocations.isRevoked(peerCertificate)) {
+            ReferenceCountUtil.release(message);
+            context.close();
+        } else {
+            context.fireChannelRead(message);
+        }
     }
 
     private void checkCertificate(ChannelHandlerContext context, X509Certificate certificate) {

@@ -94,6 +94,11 @@ public final class StoredRegistry implements AutoCloseable {
         return replication;
     }
 
+    /** Reads the manifest file, and returns the version whose revocations both {@code server} and the replicas' links enforce. */
+    public long reloadManifestVersion(RegistryServer server) {
+        return Math.min(server.reloadManifestVersion(), replication.reloadManifestVersion());
+    }
+
     public boolean isLeader() {
         return replication.getLeaderTerm() != Replication.NO_TERM;
     }

@@ -187,6 +187,10 @@ final class ReplicaCluster implements AutoCloseable {
         }
     }
 
+    long reloadManifestVersion(int id) {
+        return getStored(id).reloadManifestVersion(replicas.get(id).server());
+    }
+
     StoredRegistry getStored(int id) {
         return replicas.get(id).stored();
     }

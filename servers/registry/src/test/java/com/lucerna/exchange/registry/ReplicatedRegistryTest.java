@@ -24,6 +24,7 @@ import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
 import com.lucerna.exchange.transport.PeerIdentity;
+import com.lucerna.exchange.transport.PemCertificate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,6 +151,29 @@ class ReplicatedRegistryTest {
             }
             return leader.getJournalBase(Long.MAX_VALUE) > entryCount;
         });
+    }
+
+    @Test
+    void servesNoRevokedCertificateOnceItReportsTheManifest() {
+        startAndFundVault();
+        Deployment deployment = cluster.deployment;
+        String name = RegistryReplicas.getNodeName(2);
+        String serialNumber = PemCertificate.parseCertificate(
+                        PemCertificate.readText(deployment.getCertificateFile(name)))
+                .getSerialNumber()
+                .toString(16);
+        try (var client = new JsonHttpClient(
+                RegistryReplicas.listReplicas(deployment).getFirst().createUri(),
+                RegistryTls.createClientContext(deployment, name))) {
+            assertThat(client.getResource("snapshotsupport", Boolean.class)).isTrue();
+            deployment.updateManifest(draft -> draft.revokedCertificates.add(serialNumber));
+
+            assertThat(cluster.reloadManifestVersion(0))
+                    .isEqualTo(deployment.loadManifest().getVersion());
+
+            assertThatThrownBy(() -> client.getResource("snapshotsupport", Boolean.class))
+                    .isInstanceOf(RegistryUnavailableException.class);
+        }
     }
 
     @Test

@@ -4,7 +4,6 @@ import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.DeploymentOption;
-import com.lucerna.exchange.config.ManifestReloader;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
@@ -211,7 +210,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                 var telemetry = new TelemetryServer(
                         statusAddress,
                         TlsCredentials.load(deployment, RegistryReplicas.getNodeName(replicaId)),
-                        createMetrics(stored, new ManifestReloader(deployment)),
+                        createMetrics(stored, server),
                         stored::isReady,
                         () -> formatStatus(stored))) {
             LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
@@ -263,14 +262,14 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                 .toString();
     }
 
-    private static Metrics createMetrics(StoredRegistry stored, ManifestReloader reloader) {
+    private static Metrics createMetrics(StoredRegistry stored, RegistryServer server) {
         record StatusGauge(String name, String help, ToLongFunction<RegistryStatus> value) {}
         SqliteRegistry registry = stored.getRegistry();
         var metrics = new Metrics();
         metrics.registerGauge(
                 DeploymentManifest.VERSION_GAUGE,
                 DeploymentManifest.VERSION_HELP,
-                () -> reloader.reloadManifest().getVersion());
+                () -> stored.reloadManifestVersion(server));
         metrics.registerGauge(
                 "registry_is_healthy",
                 "1 while this replica is ready and has no alarm",

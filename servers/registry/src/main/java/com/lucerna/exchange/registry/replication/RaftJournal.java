@@ -160,6 +160,11 @@ public final class RaftJournal implements Journal, Replication {
     }
 
     @Override
+    public long reloadManifestVersion() {
+        return credentials.reloadManifest().getVersion();
+    }
+
+    @Override
     public boolean canPeersApplySnapshots() {
         return machine.canPeersApplySnapshots();
     }

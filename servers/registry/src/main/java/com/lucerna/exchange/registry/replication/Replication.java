@@ -49,6 +49,11 @@ public interface Replication {
         return true;
     }
 
+    /** Reads the manifest file, and returns the version whose revocations the links to the other replicas enforce. */
+    default long reloadManifestVersion() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns whether this replica votes, knows a leader and has an intact journal. */
     default boolean isReady() {
         return true;
