@@ -125,6 +125,12 @@
   <!-- Logged by the leader, before the gateways' inputs, in each batch that it appends while its state is near the
        limit of its memory. -->
   <sbe:message name="MemoryPressureInput" id="109" sinceVersion="3"/>
+  <!-- Logged by the leader, before the gateways' inputs, in each batch that it appends while gateways are silent and still hold their
+       leases. Bit n % 8 of byte n / 8 of gatewayMask is gateway n. Each has been silent for at least durationMs. -->
+  <sbe:message name="SilentGatewaysInput" id="118" sinceVersion="5">
+    <field name="gatewayMask" id="1" type="Bytes32"/>
+    <field name="durationMs" id="2" type="int32"/>
+  </sbe:message>
   <!-- connectionNumber is the highest that the session has seen. -->
   <sbe:message name="LoginOutput" id="120">
     <field name="loginId" id="1" type="int64"/>
