@@ -46,6 +46,7 @@ own batch says whether it rests. Each way out breaks programs that follow the ma
 | --- | --- |
 | Rest across the voided orders | The feed's book is crossed until they are removed |
 | One event that clears a range of the book | Subscribers of an earlier release skip it, and keep the orders for good |
+| That event, followed by each order's own | Those subscribers have a crossed book until then: a wrong answer in place of a refusal |
 | Hold the order until they are removed | It is open but in no book, and takes liquidity batches after its result |
 | Refuse the order and let the client repeat it | It does not rest either, and a refused request may have no effect, so it could not remove any |
 | Execute no input until they are removed | One account's mass cancel stops the exchange, and an order in the same batch still meets them |

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,22 +18,6 @@ final class OpenRuleBugScenarioTest extends ScenarioSupport {
         reportPrice(2, 100);
         createTrader(A, 2_000);
         createAmpleTraders(B, C, D);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the stop's price")
-    void stopFiresAtAPriceThatReturnsWithinOneBatch() {
-        executeTrade(A, B, 1, 100);
-        placeOrder(B, Side.BUY, 1, 97);
-        placeSellStop(A, 1, 99);
-        driver.executeInputs(driver.encodeNextRequests(
-                ORACLE,
-                List.of(
-                        Commands.encodePriceReport(Map.of(1, convertToTicks(97))),
-                        Commands.encodePriceReport(Map.of(1, convertToTicks(100))))));
-        driver.drainPendingWork();
-
-        assertThat(getPositionLots(A)).as("position after the stop's price").isZero();
     }
 
     @Test

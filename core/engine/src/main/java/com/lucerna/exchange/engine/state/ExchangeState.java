@@ -252,6 +252,14 @@ public final class ExchangeState implements Cloneable {
         return GlobalRecord.TIME_MS.get(global);
     }
 
+    /** Returns whether the market's present prices count for its stops even if they change before the next slice of triggers. */
+    public boolean queuesPrices(Market market) {
+        return !market.triggers.isEmpty()
+                && rules.queuesPricesForStops()
+                && market.isLive(getSteadyMs())
+                && !OutagePrices.isOutdated(this, market);
+    }
+
     /** See {@link RuleClocks#getSteadyMs}. */
     public long getSteadyMs() {
         return RuleClocks.getSteadyMs(global);

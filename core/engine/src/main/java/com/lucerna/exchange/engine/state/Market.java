@@ -56,7 +56,7 @@ public final class Market {
         id = MarketRecord.MARKET_ID.get(record);
         unit = MarketRecord.computeUnit(
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
-        triggers = new MarketTriggers(record, treeNodes);
+        triggers = new MarketTriggers(table, record, treeNodes);
         longQueue = new BinomialHeap(queueNodes);
         shortQueue = new BinomialHeap(queueNodes);
     }

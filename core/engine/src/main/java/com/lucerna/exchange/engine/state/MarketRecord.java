@@ -125,7 +125,13 @@ public final class MarketRecord {
     /** By bucket of the {@link InsuranceDraws}. */
     static final List<Field.Int64> INSURANCE_DRAWS = InsuranceDraws.addBucketFields(LAYOUT, INSURANCE_DRAWN, "drawn");
 
+    // The two instances of PriceQueue.
+    static final List<Field.Int32> QUEUED_MARKS_TICKS = addPriceQueue("queuedMarkTicks");
+    static final List<Field.Int32> QUEUED_LAST_PRICES_TICKS = addPriceQueue("queuedLastPriceTicks");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V6, QUEUED_MARKS_TICKS.toArray(Field[]::new))
+            .introduceFields(RulesVersion.V6, QUEUED_LAST_PRICES_TICKS.toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, INSURANCE_DRAWS.stream().skip(1).toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, MAX_INDEX_TICKS, MIN_INDEX_TICKS)
             .introduceFields(
@@ -144,6 +150,12 @@ public final class MarketRecord {
     private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);
 
     private MarketRecord() {}
+
+    private static List<Field.Int32> addPriceQueue(String name) {
+        return IntStream.range(0, PriceQueue.CAPACITY)
+                .mapToObj(index -> LAYOUT.addInt32(name + index))
+                .toList();
+    }
 
     /** Returns the value of one lot at one tick, or 0 unless that is an integer from 1 to 2^53. */
     public static long computeUnit(long tickSizeNanos, long lotSizeNanos) {

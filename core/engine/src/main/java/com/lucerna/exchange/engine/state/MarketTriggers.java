@@ -9,6 +9,9 @@ import java.util.Arrays;
 /**
  * A market's untriggered orders that are not deferred, by the price that they await. A <b>slot</b> is a price source and a direction.
  * An index has the key (price times the slot's sign, order id), so its first entries are those that the price has reached.
+ *
+ * <p>A price that has reached a stop stays in a {@link PriceQueue} until that stop has fired or followed it, and later ones wait behind
+ * it. Trailing stops follow only the oldest, so every queued price is later than their extremes, and can fire any indexed order.
  */
 public final class MarketTriggers {
     /** The mark rising, the mark falling, the last price rising and the last price falling, which is also their firing order. */
@@ -25,10 +28,15 @@ public final class MarketTriggers {
     /** The trailing stops, by the price that activates them or is their next extreme. */
     private final SortedIndex[] trailingIndexes = new SortedIndex[SLOT_COUNT];
 
+    private final PriceQueue markQueue;
+    private final PriceQueue lastPriceQueue;
+
     private int orderCount;
     private int lastPriceOrderCount;
 
-    MarketTriggers(long marketRecord, Table nodes) {
+    MarketTriggers(Table table, long marketRecord, Table nodes) {
+        markQueue = new PriceQueue(table, marketRecord, MarketRecord.QUEUED_MARKS_TICKS);
+        lastPriceQueue = new PriceQueue(table, marketRecord, MarketRecord.QUEUED_LAST_PRICES_TICKS);
         this.marketRecord = marketRecord;
         Arrays.setAll(firingIndexes, _ -> new SortedIndex(nodes));
         Arrays.setAll(trailingIndexes, _ -> new SortedIndex(nodes));
@@ -55,9 +63,96 @@ public final class MarketTriggers {
         return lastTicks == 0 ? MarketRecord.MARK_PRICE_TICKS.get(marketRecord) : lastTicks;
     }
 
-    /** Returns the highest key that the slot's price has reached. */
-    public long getReachedKey(int slot) {
+    /** Returns the key of the slot's present price. */
+    public long getPresentKey(int slot) {
         return getSign(slot) * getPriceTicks(slot);
+    }
+
+    /** Returns the highest key that the slot's present price or a queued one has reached. */
+    public long getReachedKey(int slot) {
+        return Math.max(getPresentKey(slot), getQueue(slot).findMaxKey(getSign(slot)));
+    }
+
+    /** Returns the price that the slot's trailing stops follow next. */
+    int getOldestPriceTicks(int slot) {
+        return getQueuedPriceTicks(slot, 0);
+    }
+
+    /** The present price follows the queued ones. */
+    private int getQueuedPriceTicks(int slot, int index) {
+        int priceTicks = getQueue(slot).getPriceTicks(index);
+        return priceTicks == 0 ? getPriceTicks(slot) : priceTicks;
+    }
+
+    private PriceQueue getQueue(int slot) {
+        return (slot & LAST_PRICE) == 0 ? markQueue : lastPriceQueue;
+    }
+
+    public boolean hasQueuedPrices() {
+        return !markQueue.isEmpty() || !lastPriceQueue.isEmpty();
+    }
+
+    /** Sets the mark and the last price of a writable market. With {@code isCurrent}, stops can still fire at the old ones. */
+    void setPrices(int markTicks, int lastTicks, boolean isCurrent) {
+        int oldMarkTicks = getPriceTicks(0);
+        int oldLastTicks = getPriceTicks(LAST_PRICE);
+        MarketRecord.MARK_PRICE_TICKS.set(marketRecord, markTicks);
+        MarketRecord.LAST_PRICE_TICKS.set(marketRecord, lastTicks);
+        if (orderCount != 0) {
+            queuePrice(0, oldMarkTicks, isCurrent);
+            queuePrice(LAST_PRICE, oldLastTicks, isCurrent);
+        }
+    }
+
+    private void queuePrice(int slot, int oldTicks, boolean isCurrent) {
+        int newTicks = getPriceTicks(slot);
+        if (newTicks == oldTicks) {
+            return;
+        }
+        if (isCurrent && (!getQueue(slot).isEmpty() || isAwaited(slot, oldTicks, newTicks))) {
+            getQueue(slot).addTurningPoint(oldTicks, newTicks);
+        }
+        dropSeenPrices(slot);
+    }
+
+    /** Must follow each removal of an order from the indexes, and each move of a trailing stop. */
+    void dropSeenPrices(int slot) {
+        while (!getQueue(slot).isEmpty() && !isAwaited(slot, getOldestPriceTicks(slot), getQueuedPriceTicks(slot, 1))) {
+            getQueue(slot).removePrices(0, 1);
+        }
+    }
+
+    /** Drops the oldest price of each queue, although it has reached an order. */
+    public void dropOldestPrices() {
+        for (int slot = 0; slot < SLOT_COUNT; slot += LAST_PRICE) {
+            getQueue(slot).removePrices(0, 1);
+            dropSeenPrices(slot);
+        }
+    }
+
+    /** Returns whether {@code priceTicks} of the slot's source has reached an order in the direction from which {@code nextTicks} returns. */
+    private boolean isAwaited(int sourceSlot, int priceTicks, int nextTicks) {
+        int slot = (sourceSlot & LAST_PRICE) | (priceTicks > nextTicks ? 0 : FALLING);
+        return priceTicks != nextTicks
+                && Math.min(getFirstKey(firingIndexes[slot]), getFirstKey(trailingIndexes[slot]))
+                        <= getSign(slot) * priceTicks;
+    }
+
+    /** Returns whether a queued price would fire or move an order that is not indexed. That price may be older than the order. */
+    public boolean isReachedByQueue(long extension) {
+        int slot = getSlot(extension);
+        return (canFire(extension)
+                        && computeFiringKey(extension) <= getQueue(slot).findMaxKey(getSign(slot)))
+                || (isTrailing(extension)
+                        && computeTrailingKey(extension) <= getQueue(slot).findMaxKey(-getSign(slot)));
+    }
+
+    public boolean isFiringAtPresentPrice(long extension) {
+        return canFire(extension) && computeFiringKey(extension) <= getPresentKey(getSlot(extension));
+    }
+
+    boolean isMovedByPresentPrice(long extension) {
+        return isTrailing(extension) && computeTrailingKey(extension) <= -getPresentKey(getSlot(extension));
     }
 
     public SortedIndex getFiringIndex(int slot) {
@@ -86,7 +181,7 @@ public final class MarketTriggers {
     /** Returns whether an order is due, or a trailing stop has a price to follow. */
     public boolean hasReachedOrder() {
         for (int slot = 0; slot < SLOT_COUNT && orderCount != 0; slot++) {
-            if (isReached(firingIndexes[slot], slot) || isReached(trailingIndexes[slot], slot)) {
+            if (getFirstKey(firingIndexes[slot]) <= getReachedKey(slot) || hasTrailingMove(slot)) {
                 return true;
             }
         }
@@ -96,15 +191,15 @@ public final class MarketTriggers {
     /** Returns the table index of the first trailing stop that has a price to follow, or {@link Table#NO_INDEX}. */
     public int findTrailingOrderIndex() {
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
-            if (isReached(trailingIndexes[slot], slot)) {
+            if (hasTrailingMove(slot)) {
                 return trailingIndexes[slot].getFirstValue();
             }
         }
         return Table.NO_INDEX;
     }
 
-    private boolean isReached(SortedIndex index, int slot) {
-        return !index.isEmpty() && index.getFirstMajor() <= getReachedKey(slot);
+    private boolean hasTrailingMove(int slot) {
+        return getFirstKey(trailingIndexes[slot]) <= getSign(slot) * getOldestPriceTicks(slot);
     }
 
     boolean isFiringPriceReached(long extension) {

@@ -110,9 +110,9 @@ public final class Markets {
         return triggerCandidates.listMarkets();
     }
 
-    /** Records the price of a trade in the book of a writable market. */
-    public void setLastPrice(Market market, int priceTicks) {
-        MarketRecord.LAST_PRICE_TICKS.set(market.record, priceTicks);
+    /** Records the price of a trade in the book of a writable market. With {@code isCurrent}, stops can still fire at the old one. */
+    public void setLastPrice(Market market, int priceTicks, boolean isCurrent) {
+        market.triggers.setPrices(market.getMarkTicks(), priceTicks, isCurrent);
         if (market.triggers.followsLastPrice()) {
             market.checkTriggers();
             hasMovedLastPrice = true;
@@ -255,12 +255,12 @@ public final class Markets {
         markSourceTimes.setTime(market.id, MarketRecord.MARK_SOURCE_TIME_MS.get(market.record));
     }
 
-    /** Must follow each update of the index. */
-    public void setMarkTicks(Market market, int markTicks) {
+    /** Must follow each update of the index. With {@code isCurrent}, stops can still fire at the old mark. */
+    public void setMarkTicks(Market market, int markTicks, boolean isCurrent) {
         if (markTicks != market.getMarkTicks()) {
             markChanges.addChange(market.id, market.getMarkTicks(), markTicks);
         }
-        MarketRecord.MARK_PRICE_TICKS.set(market.record, markTicks);
+        market.triggers.setPrices(markTicks, MarketRecord.LAST_PRICE_TICKS.get(market.record), isCurrent);
         indexLiveTime(market);
         offCenterIds.addId(market.id);
         changedMarkets.addMarket(market);

@@ -72,18 +72,37 @@ public final class UntriggeredOrders {
         return retryQueues.findOrderAfterHolder(holderId, maxRound);
     }
 
+    /** A deferred order sees only the present price. */
     public boolean isTriggerReached(long order, Market market) {
-        return market.triggers.isFiringPriceReached(knownOrders.getExtension(order));
+        long extension = knownOrders.getExtension(order);
+        return isDeferred(order)
+                ? market.triggers.isFiringAtPresentPrice(extension)
+                : market.triggers.isFiringPriceReached(extension);
     }
 
-    /** Makes the present price the extreme of a trailing stop that is not deferred. */
+    public boolean isDeferred(long order) {
+        return getRetryRound(order) != 0;
+    }
+
+    /** Makes the present price the extreme of a deferred order, if that is a trailing stop and the price is better. */
+    public void followPresentPrice(long order, Market market) {
+        long extension = knownOrders.getExtension(order);
+        if (market.triggers.isMovedByPresentPrice(extension)) {
+            knownOrders.extensions.prepareWrite(extension);
+            OrderExtensionRecord.EXTREME_TICKS.set(
+                    extension, market.triggers.getPriceTicks(MarketTriggers.getSlot(extension)));
+        }
+    }
+
+    /** Makes the oldest queued price, or else the present one, the extreme of a trailing stop that is not deferred. */
     public void followPrice(long order, Market market) {
         long extension = knownOrders.getExtension(order);
         market.triggers.removeOrder(extension);
         knownOrders.extensions.prepareWrite(extension);
-        OrderExtensionRecord.EXTREME_TICKS.set(
-                extension, market.triggers.getPriceTicks(MarketTriggers.getSlot(extension)));
+        int slot = MarketTriggers.getSlot(extension);
+        OrderExtensionRecord.EXTREME_TICKS.set(extension, market.triggers.getOldestPriceTicks(slot));
         market.triggers.addOrder(extension, orders.getIndex(order));
+        market.triggers.dropSeenPrices(slot);
     }
 
     private boolean isTied(long order) {
@@ -123,6 +142,7 @@ public final class UntriggeredOrders {
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             market.triggers.removeOrder(knownOrders.getExtension(order));
+            market.triggers.dropSeenPrices(MarketTriggers.getSlot(knownOrders.getExtension(order)));
         } else {
             synchronized (deferredTriggers) {
                 deferredTriggers.removeEntry(getRetryRound(order), orderId);

@@ -61,6 +61,9 @@ final class Market {
     int previousMarginPpm;
     long resumeTimeMs;
 
+    final List<Long> queuedMarksTicks = new ArrayList<>();
+    final List<Long> queuedLastPricesTicks = new ArrayList<>();
+
     private final NavigableSet<Order> bids = new TreeSet<>(getMatchingOrder(Side.BUY));
     private final NavigableSet<Order> asks = new TreeSet<>(getMatchingOrder(Side.SELL));
     private final Map<Integer, Long> longScores = new TreeMap<>();
@@ -76,6 +79,14 @@ final class Market {
     static Comparator<Order> getMatchingOrder(Side side) {
         return Comparator.<Order>comparingLong(order -> -Arithmetic.getSign(side) * order.priceTicks)
                 .thenComparingLong(order -> order.priority);
+    }
+
+    long getFollowedTicks(boolean isLastPrice) {
+        return isLastPrice && lastPriceTicks != 0 ? lastPriceTicks : markTicks;
+    }
+
+    List<Long> getQueuedPrices(boolean isLastPrice) {
+        return isLastPrice ? queuedLastPricesTicks : queuedMarksTicks;
     }
 
     NavigableSet<Order> getBook(Side side) {

@@ -438,7 +438,12 @@ final class Matching {
         }
         recordFill(maker, maker.priceTicks, lots);
         state.fillCount++;
-        maker.market.lastPriceTicks = maker.priceTicks;
+        PriceQueues.setPrices(
+                state,
+                maker.market,
+                maker.market.markTicks,
+                maker.priceTicks,
+                PriceQueues.isCurrent(state, maker.market));
         events.emitTradeEvent(takerFill, maker.id, maker.getRemainingLots());
         ledger.applyFill(new EventWriter.Fill(
                 maker.account, maker.market, maker.side, FillKind.MAKER, maker.id, maker.priceTicks, lots, makerFee));

@@ -9,8 +9,11 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.StopFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An order, from its validation until it is forgotten. */
@@ -120,34 +123,63 @@ final class Order {
     }
 
     long getFollowedTicks() {
-        return followsLastPrice && market.lastPriceTicks != 0 ? market.lastPriceTicks : market.markTicks;
+        return market.getFollowedTicks(followsLastPrice);
     }
 
-    /** Returns by how many ticks the followed price has passed {@code ticks} in the direction in which the order fires. */
-    long computeOvershoot(long ticks) {
-        return triggerKind == TriggerKind.MARK_AT_OR_ABOVE ? getFollowedTicks() - ticks : ticks - getFollowedTicks();
+    /** Returns the queued prices that the order sees, and then the present one. */
+    List<Long> listUnseenPrices() {
+        return Stream.concat(
+                        market.getQueuedPrices(followsLastPrice).stream().filter(_ -> !isDeferred),
+                        Stream.of(getFollowedTicks()))
+                .toList();
     }
 
-    /** It is negative until the order's firing price is reached. */
-    long computeFiringOvershoot() {
+    /** Returns by how many ticks {@code priceTicks} has passed {@code ticks} in the direction in which the order fires. */
+    long computeOvershoot(long priceTicks, long ticks) {
+        return triggerKind == TriggerKind.MARK_AT_OR_ABOVE ? priceTicks - ticks : ticks - priceTicks;
+    }
+
+    /** It is negative unless {@code priceTicks} has reached the order's firing price. */
+    long computeFiringOvershoot(long priceTicks) {
         if (callbackPpm == 0) {
-            return computeOvershoot(triggerPriceTicks);
+            return computeOvershoot(priceTicks, triggerPriceTicks);
         }
         return extremeTicks == 0
                 ? -1
-                : computeOvershoot(extremeTicks) - Math.max(1, extremeTicks * callbackPpm / 1_000_000);
+                : computeOvershoot(priceTicks, extremeTicks) - Math.max(1, extremeTicks * callbackPpm / 1_000_000);
     }
 
-    /** It is negative unless a trailing stop has a price to follow. */
-    long computeTrailingOvershoot() {
+    /** It is negative unless the order is a trailing stop that would follow {@code priceTicks}. */
+    long computeTrailingOvershoot(long priceTicks) {
         if (callbackPpm == 0) {
             return -1;
         }
-        return extremeTicks == 0 ? -computeOvershoot(triggerPriceTicks) : -computeOvershoot(extremeTicks) - 1;
+        return extremeTicks == 0
+                ? -computeOvershoot(priceTicks, triggerPriceTicks)
+                : -computeOvershoot(priceTicks, extremeTicks) - 1;
+    }
+
+    long computeTrailingOvershoot() {
+        return callbackPpm == 0
+                ? -1
+                : computeTrailingOvershoot(listUnseenPrices().getFirst());
+    }
+
+    long findFarthestPriceTicks() {
+        return Collections.max(listUnseenPrices(), Comparator.comparingLong(ticks -> computeOvershoot(ticks, 0)));
+    }
+
+    long computeFiringOvershoot() {
+        return computeFiringOvershoot(findFarthestPriceTicks());
     }
 
     boolean isTriggerReached() {
         return computeFiringOvershoot() >= 0;
+    }
+
+    boolean isReachedByQueue() {
+        return market.getQueuedPrices(followsLastPrice).stream()
+                .anyMatch(ticks -> computeFiringOvershoot(ticks) >= 0 || computeTrailingOvershoot(ticks) >= 0);
     }
 
     OrderStatus getVisibleStatus() {

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Validates and runs the commands that place, amend and cancel orders, and fires triggers. */
 final class OrderEntry {
@@ -131,8 +132,12 @@ final class OrderEntry {
             checkUntriggered(order);
             order.extremeTicks = order.triggerPriceTicks == order.getFollowedTicks() ? order.triggerPriceTicks : 0;
             state.hasStopTerms |= order.hasStopTerms();
+            PriceQueues.dropSeenPrices(state, order.market);
             registry.registerOrder(order);
             order.status = OrderStatus.UNTRIGGERED;
+            if (order.isReachedByQueue()) {
+                matching.deferOrder(order);
+            }
             events.emitOrderEvent(order, OrderReason.PLACED);
         }
         return Outcome.describeOrder(ResultCode.OK, order);
@@ -181,7 +186,8 @@ final class OrderEntry {
                 hasTrigger
                         ? market.isValidPrice(order.triggerPriceTicks)
                                 && Arithmetic.isInRange(order.callbackPpm, 0, 999_999)
-                                && (order.computeOvershoot(order.triggerPriceTicks) >= 0) == (order.callbackPpm != 0)
+                                && (order.computeOvershoot(order.getFollowedTicks(), order.triggerPriceTicks) >= 0)
+                                        == (order.callbackPpm != 0)
                         : order.triggerPriceTicks == 0,
                 ResultCode.INVALID_TRIGGER);
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
@@ -440,8 +446,22 @@ final class OrderEntry {
                 ResultCode.OK, registry.voidOrders(account, marketId, sides, OrderReason.MASS_CANCEL, sparesStops));
     }
 
+    /** Returns the live markets that have queued prices. */
+    List<Market> findQueueingMarkets() {
+        dropSeenPrices();
+        return state.markets.values().stream()
+                .filter(market -> market.isLive(state.steadyMs) && !state.awaitsReports())
+                .filter(market -> !market.queuedMarksTicks.isEmpty() || !market.queuedLastPricesTicks.isEmpty())
+                .toList();
+    }
+
+    private void dropSeenPrices() {
+        state.markets.values().forEach(market -> PriceQueues.dropSeenPrices(state, market));
+    }
+
     /** Returns the orders whose trigger is due, in firing order. */
     List<Order> findDueTriggers() {
+        dropSeenPrices();
         if (state.awaitsReports()) {
             return List.of();
         }
@@ -456,6 +476,7 @@ final class OrderEntry {
 
     /** Returns the trailing stops that have a price to follow, in the order in which they do. */
     List<Order> findTrailingMoves() {
+        dropSeenPrices();
         return state.openOrders.values().stream()
                 .filter(order -> order.computeTrailingOvershoot() >= 0
                         && order.status == OrderStatus.UNTRIGGERED
@@ -489,9 +510,27 @@ final class OrderEntry {
                 .toList();
     }
 
+    private void followPrices() {
+        List<Market> queueingMarkets = findQueueingMarkets();
+        for (Market market : queueingMarkets) {
+            if (Stream.concat(findTrailingMoves().stream(), findDueTriggers().stream())
+                    .noneMatch(order -> order.market.id == market.id)) {
+                Stream.of(market.queuedMarksTicks, market.queuedLastPricesTicks)
+                        .filter(queue -> !queue.isEmpty())
+                        .forEach(List::removeFirst);
+            }
+        }
+        List<Order> moves = findTrailingMoves();
+        for (int count = 0; count < 1_024 && !moves.isEmpty(); count++) {
+            moves.getFirst().extremeTicks = moves.getFirst().listUnseenPrices().getFirst();
+            moves = queueingMarkets.isEmpty() ? moves.subList(1, moves.size()) : findTrailingMoves();
+        }
+        state.retryRound += queueingMarkets.isEmpty() ? 0 : 1;
+    }
+
     void fireTriggers() {
         int budget = TRIGGER_BUDGET;
-        findTrailingMoves().stream().limit(1_024).forEach(order -> order.extremeTicks = order.getFollowedTicks());
+        followPrices();
         for (List<Order> dueOrders = findDueTriggers();
                 budget > 0 && !dueOrders.isEmpty();
                 dueOrders = findDueTriggers()) {
@@ -528,6 +567,7 @@ final class OrderEntry {
             cost += stops.size() / 16;
             Side side = Arithmetic.getOpposite(position.getSide());
             for (Order stop : stops) {
+                PriceQueues.dropSeenPrices(state, stop.market);
                 if (firedCount < 256
                         && stop.side == side
                         && position.getReducibleLots(side) > 0
@@ -543,6 +583,14 @@ final class OrderEntry {
 
     /** Returns the cost. */
     private int retryOrder(Order order) {
+        PriceQueues.dropSeenPrices(state, order.market);
+        if (order.isDeferred && order.isReachedByQueue() && !isDue(order)) {
+            if (order.market.isLive(state.steadyMs) && order.computeTrailingOvershoot() >= 0) {
+                order.extremeTicks = order.getFollowedTicks();
+            }
+            matching.deferOrder(order);
+            return TRIGGER_COST;
+        }
         order.isDeferred = false;
         if (!state.hasRules(RulesVersion.V5)) {
             renewVersion4Deferral(order);
@@ -587,9 +635,12 @@ final class OrderEntry {
             return 0;
         }
         Market market = order.market;
+        long lastTicks = order.followsLastPrice && order.computeFiringOvershoot(order.getFollowedTicks()) < 0
+                ? order.findFarthestPriceTicks()
+                : market.lastPriceTicks;
         boolean isProtected = order.isPriceProtected
                 && market.lastPriceTicks != 0
-                && 20 * Math.abs(market.lastPriceTicks - market.markTicks) > market.markTicks;
+                && 20 * Math.abs(lastTicks - market.markTicks) > market.markTicks;
         boolean needsNoMargin = state.hasRules(RulesVersion.V6)
                 && order.timeInForce != TimeInForce.FOK
                 && Arithmetic.getSign(order.side) * order.account.getPosition(market).lots < 0;
@@ -615,6 +666,7 @@ final class OrderEntry {
             return state.workCount;
         }
         order.hasTriggered = true;
+        order.status = OrderStatus.OPEN;
         int stepCount = matching.executeOrder(order, OrderReason.TRIGGERED, 0);
         if (order.isDeferred && order.filledLots == filledLots) {
             order.quantityLots = quantityLots;

@@ -78,6 +78,7 @@ final class Pricing {
             return;
         }
         margins.releaseCollateral(market);
+        boolean wasCurrent = PriceQueues.isCurrent(state, market);
         boolean wasFresh = market.hasFreshIndex(state.steadyMs);
         long previousMarkTicks = market.markTicks;
         boolean wasStale = state.staleMarks.isStale(market);
@@ -107,7 +108,7 @@ final class Pricing {
             resumeMarket(market);
         }
         if (followsIndex) {
-            moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs);
+            moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs, wasCurrent);
         }
         events.emitPriceEvent(market);
         state.isScanRequested |= isResumed || market.markTicks != previousMarkTicks;
@@ -137,7 +138,7 @@ final class Pricing {
         } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
             resumeMarket(market);
             recordMarkSources(market);
-            moveMark(market, computeMarkTicks(market), true);
+            moveMark(market, computeMarkTicks(market), true, false);
         }
         market.mode = mode;
         events.emitPriceEvent(market);
@@ -152,7 +153,7 @@ final class Pricing {
             market.premiumSamplesPpb.clear();
         }
         state.solvency.holdBeforeChange(market);
-        moveMark(market, priceTicks, true);
+        moveMark(market, priceTicks, true, false);
     }
 
     void replaceParameters(Market market, MarketParameters parameters) {
@@ -164,7 +165,7 @@ final class Pricing {
             long maxBasisTicks = computeMaxBasisTicks(market);
             market.basisMilliTicks = Math.clamp(market.basisMilliTicks, -1000 * maxBasisTicks, 1000 * maxBasisTicks);
             if (!isMarkFrozen(market) && market.markTicks != computeMarkTicks(market)) {
-                moveMark(market, computeMarkTicks(market), false);
+                moveMark(market, computeMarkTicks(market), false, PriceQueues.isCurrent(state, market));
                 events.emitPriceEvent(market);
             }
         }
@@ -176,13 +177,13 @@ final class Pricing {
                 && state.computeOpenInterestLots(market) > 0;
     }
 
-    private void moveMark(Market market, long markTicks, boolean isAfterPause) {
+    private void moveMark(Market market, long markTicks, boolean isAfterPause, boolean wasCurrent) {
         if (isAfterPause && markTicks != market.markTicks && state.computeOpenInterestLots(market) > 0) {
             state.solvency.beginHold(true);
         }
         state.solvency.recordMove(market, (markTicks - market.markTicks) * Arithmetic.BILLION);
         if (markTicks != market.markTicks) {
-            market.markTicks = markTicks;
+            PriceQueues.setPrices(state, market, markTicks, market.lastPriceTicks, wasCurrent);
             state.scanLevels.recordMove(market);
         }
     }

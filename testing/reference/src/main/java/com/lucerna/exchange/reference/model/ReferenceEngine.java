@@ -271,6 +271,7 @@ public final class ReferenceEngine implements BatchExecutor {
         return !timers.findDueTimers().isEmpty()
                 || registry.findLapsedOrders().findAny().isPresent()
                 || registry.findRestrictedStops().findAny().isPresent()
+                || !orderEntry.findQueueingMarkets().isEmpty()
                 || !orderEntry.findDueTriggers().isEmpty()
                 || !orderEntry.findRetries().isEmpty()
                 || !orderEntry.findTrailingMoves().isEmpty()
@@ -334,6 +335,8 @@ public final class ReferenceEngine implements BatchExecutor {
 
         if (!state.hasRules(RulesVersion.V6)) {
             orderEntry.retryCursor = 0;
+            state.markets.values().forEach(market -> market.queuedMarksTicks.clear());
+            state.markets.values().forEach(market -> market.queuedLastPricesTicks.clear());
             ownerRequests.keyQuotaTimesMs.clear();
             state.marginSettings.forEach(setting -> setting.orderMargin = 0);
             state.marginSettings.forEach(setting -> setting.collateralPriority = 0);

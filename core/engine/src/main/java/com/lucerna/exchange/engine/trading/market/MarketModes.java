@@ -80,7 +80,7 @@ public final class MarketModes {
         if (wasDelisted) {
             oracle.fixPrice(market, 0);
             if (state.getRules().clearsLastPriceAtRelisting()) {
-                state.markets.setLastPrice(market, 0);
+                state.markets.setLastPrice(market, 0, /* isCurrent= */ false);
             }
         } else if (wasFrozen && mode == MarketMode.OPEN) {
             oracle.unfreezeMark(market);

@@ -81,7 +81,7 @@ public final class PriceOracle {
     void unfreezeMark(Market market) {
         resumeMarket(market);
         OutagePrices.recordMarkSources(state, market);
-        moveMark(market, computeMarkTicks(market), true);
+        moveMark(market, computeMarkTicks(market), true, /* wasCurrent= */ false);
     }
 
     /** Must precede the first move of a writable market's mark after a stale index or a frozen mark. */
@@ -104,7 +104,7 @@ public final class PriceOracle {
             Funding.clearSamples(market);
         }
         hold.holdBeforeChange(market);
-        moveMark(market, priceTicks, true);
+        moveMark(market, priceTicks, true, /* wasCurrent= */ false);
     }
 
     /** Applies the caps of a writable market's new parameters, so that no order trades at a mark beyond them. */
@@ -120,7 +120,7 @@ public final class PriceOracle {
                 market.record, Math.clamp(MarketRecord.BASIS_MILLITICKS.get(market.record), -limit, limit));
         int markTicks = computeMarkTicks(market);
         if (markTicks != market.getMarkTicks() && !isMarkFrozen(market)) {
-            moveMark(market, markTicks, false);
+            moveMark(market, markTicks, false, state.queuesPrices(market));
             events.emitPriceEvent(market);
         }
     }
@@ -164,6 +164,7 @@ public final class PriceOracle {
         }
         Arrays.sort(freshPrices, 0, freshCount);
         long indexTicks = ((long) freshPrices[(freshCount - 1) / 2] + freshPrices[freshCount / 2]) / 2;
+        boolean wasCurrent = state.queuesPrices(market);
         boolean wasFresh = market.hasFreshIndex(nowMs);
         isolatedMargin.releaseCollateral(market);
         boolean wasStale = StaleMarks.isStale(state, market);
@@ -191,18 +192,18 @@ public final class PriceOracle {
         if (isResumed) {
             resumeMarket(market);
         }
-        moveMark(market, markTicks, !wasFresh || OutageGrace.isActive(state));
+        moveMark(market, markTicks, !wasFresh || OutageGrace.isActive(state), wasCurrent);
         events.emitPriceEvent(market);
     }
 
     /** After a pause of liquidations any move can create a deficit, because accounts may be under their margin already. */
-    private void moveMark(Market market, int markTicks, boolean isAfterPause) {
+    private void moveMark(Market market, int markTicks, boolean isAfterPause, boolean wasCurrent) {
         boolean isMove = markTicks != market.getMarkTicks();
         if (isAfterPause && isMove && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0) {
             hold.holdForNextScan();
         }
         hold.recordMove(market, (markTicks - market.getMarkTicks()) * Arithmetic.BILLION);
-        state.markets.setMarkTicks(market, markTicks);
+        state.markets.setMarkTicks(market, markTicks, wasCurrent);
         if (isMove) {
             ScanLevels.recordMove(state, market);
         }

@@ -169,7 +169,7 @@ public final class Matcher {
         openOrders.fillOrder(maker, market, terms.lots, terms.priceTicks);
         int remainingLots = OrderRecord.getRemainingLots(maker);
         events.emitTradeEvent(terms, tradeKind, makerOrderId, takerOrderId, remainingLots);
-        state.markets.setLastPrice(market, terms.priceTicks);
+        state.markets.setLastPrice(market, terms.priceTicks, state.queuesPrices(market));
         ledger.applyFill(
                 terms, position, Sides.getOpposite(terms.takerSide), FillKind.MAKER, makerOrderId, terms.makerFee);
         int status = remainingLots == 0 ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_OPEN;

@@ -55,7 +55,7 @@ final class StopTerms {
         }
         int slot = MarketTriggers.getSlot(triggerKind, flags);
         long priceTicks = getTriggerPriceTicks(market);
-        boolean isAhead = MarketTriggers.getSign(slot) * priceTicks > market.triggers.getReachedKey(slot);
+        boolean isAhead = MarketTriggers.getSign(slot) * priceTicks > market.triggers.getPresentKey(slot);
         return market.isValidPrice(priceTicks)
                 && callbackPpm >= 0
                 && callbackPpm <= MAX_CALLBACK_PPM
@@ -70,6 +70,9 @@ final class StopTerms {
         OrderExtensionRecord.STOP_FLAGS.set(extension, flags);
         OrderExtensionRecord.CALLBACK_PPM.set(extension, callbackPpm);
         OrderExtensionRecord.EXTREME_TICKS.set(extension, priceTicks == getFollowedTicks(market) ? priceTicks : 0);
+        if (market.triggers.isReachedByQueue(extension)) {
+            OrderExtensionRecord.RETRY_ROUND.set(extension, GlobalRecord.RETRY_ROUND.get(global) + 1);
+        }
         if (OrderExtensionRecord.hasStopTerms(extension)) {
             GlobalRecord.HAS_STOP_TERMS.set(global, 1);
         }

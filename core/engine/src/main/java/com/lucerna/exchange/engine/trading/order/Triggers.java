@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.UntriggeredOrders;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.StopPrices;
@@ -179,18 +180,32 @@ public final class Triggers {
     /** It precedes the firing, whose trades move the last price. */
     private void followPrices() {
         int moveCount = 0;
+        boolean hasQueue = false;
         for (Market market : state.markets.listTriggeredMarkets()) {
+            hasQueue |= hasQueuedPrices(market);
+            if (hasQueuedPrices(market) && findTrailingMove(market) == NO_RECORD && findDueOrder(market) == NO_RECORD) {
+                // Only withheld orders await the oldest prices, and must not hold back the others.
+                market.triggers.dropOldestPrices();
+            }
             for (long order;
                     moveCount < TRAILING_MOVES_PER_SLICE && (order = findTrailingMove(market)) != NO_RECORD;
                     moveCount++) {
                 state.openOrders.untriggered.followPrice(order, market);
             }
         }
+        if (hasQueue) {
+            // It retries the orders that were placed behind a queued price.
+            beginRetryRound();
+        }
+    }
+
+    private boolean hasQueuedPrices(Market market) {
+        return market.triggers.hasQueuedPrices() && market.isLive(state.getSteadyMs());
     }
 
     private boolean hasTrailingMoves() {
         for (Market market : state.markets.listTriggeredMarkets()) {
-            if (findTrailingMove(market) != NO_RECORD) {
+            if (findTrailingMove(market) != NO_RECORD || hasQueuedPrices(market)) {
                 return true;
             }
         }
@@ -210,7 +225,19 @@ public final class Triggers {
     /** Ends an order's deferral, fires it if it is due, and returns the number of steps. */
     private int retryOrder(long order) {
         Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
-        state.openOrders.untriggered.setRetryRound(order, market, 0);
+        UntriggeredOrders untriggered = state.openOrders.untriggered;
+        if (untriggered.isDeferred(order)
+                && market.triggers.isReachedByQueue(state.knownOrders.getExtension(order))
+                && !(isTriggerReached(order, market) && !skipWithheldOrder(order))) {
+            if (market.isLive(state.getSteadyMs())) {
+                untriggered.followPresentPrice(order, market);
+            }
+            deferOrder(order, market);
+            return 0;
+        }
+        if (untriggered.isDeferred(order)) {
+            untriggered.setRetryRound(order, market, 0);
+        }
         if (!state.getRules().keepsStopRemainders() && legacyDeferral.renewDeferral(order, market)) {
             deferOrder(order, market);
             return 0;
@@ -313,8 +340,14 @@ public final class Triggers {
         return state.getRules().chargesRejectedTriggers() ? result.getWorkCount() : 0;
     }
 
+    /** A last price that has returned must pass this check too, or one trade far from the mark would fire the order. */
     private static boolean isPriceProtected(long extension, Market market) {
         int lastTicks = MarketRecord.LAST_PRICE_TICKS.get(market.record);
+        if (lastTicks != 0
+                && OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.LAST_PRICE)
+                && !market.triggers.isFiringAtPresentPrice(extension)) {
+            lastTicks = (int) Math.abs(market.triggers.getReachedKey(MarketTriggers.getSlot(extension)));
+        }
         return OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.PRICE_PROTECT)
                 && lastTicks != 0
                 && StopPrices.exceedsProtectedDeviation(lastTicks, market.getMarkTicks());

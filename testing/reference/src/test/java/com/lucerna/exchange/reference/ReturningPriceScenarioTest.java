@@ -1,0 +1,205 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stop sees every price since its placement and no earlier one, however the prices fall into batches. B bids 97 for all stops. */
+final class ReturningPriceScenarioTest extends ScenarioSupport {
+    @BeforeEach
+    void createTradersAndBid() {
+        createAmpleTraders(A, B, C, D);
+        parameters.maxBasisPpm = 0;
+        parameters.priceBandPpm = 200_000;
+        applyParameters();
+        placeOrder(B, Side.BUY, 5_000, 97);
+    }
+
+    @Override
+    int getRestoreIntervalBatches() {
+        return 3;
+    }
+
+    @Test
+    void stopFiresAtAPriceThatReturnsWithinOneBatch() {
+        driver.sendCommand(A, createStop(99, 0).encodeCommand());
+        reportInOneBatch(97, 100);
+        assertThat(getPositionLots(A)).isEqualTo(-1);
+    }
+
+    @Test
+    void stopsBeyondOneSliceFireAfterThePriceHasReturned() {
+        sendCommands(A, 100, _ -> createStop(99, 0).encodeCommand());
+        reportInOneBatch(97);
+        reportInOneBatch(100);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isEqualTo(-100);
+    }
+
+    @ParameterizedTest(name = "callbackPpm={0}")
+    @ValueSource(ints = {0, 10_000})
+    void stopIgnoresAPriceFromBeforeItsPlacement(int callbackPpm) {
+        sendCommands(A, 100, _ -> createStop(99, 0).encodeCommand());
+        reportInOneBatch(97, 100);
+        driver.sendCommand(C, createStop(callbackPpm == 0 ? 99 : 0, callbackPpm).encodeCommand());
+        driver.drainPendingWork();
+        assertThat(getPositionLots(C)).isZero();
+
+        reportInOneBatch(98, 100);
+        assertThat(getPositionLots(C)).isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the second spike")
+    void stopThatIsPlacedBetweenTwoSpikesSeesTheSecond() {
+        sendCommands(A, 200, _ -> createStop(99, 0).encodeCommand());
+        reportInOneBatch(97, 100);
+        driver.sendCommand(C, createStop(99, 0).encodeCommand());
+        reportInOneBatch(98, 100);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(C)).as("position after the second spike").isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"110, 104, 111, -1", "94, 100, 110, -1", "96, 110, 105, 0", "104, 110, 104, -1"})
+    void trailingStopSeesThePricesInTheirOrder(int first, int second, int third, int expectedLots) {
+        driver.sendCommand(A, createStop(0, 50_000).encodeCommand());
+        reportInOneBatch(first, second, third);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isEqualTo(expectedLots);
+    }
+
+    @Test
+    void trailingStopsBeyondOneSliceSeeTheExtreme() {
+        sendCommands(C, 1_024, _ -> createStop(0, 500_000).encodeCommand());
+        driver.sendCommand(A, createStop(0, 50_000).encodeCommand());
+        reportInOneBatch(110);
+        reportInOneBatch(104);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isEqualTo(-1);
+    }
+
+    @ParameterizedTest(name = "tradePrice={0}")
+    @CsvSource({"103, -1", "106, 0"})
+    void lastPriceThatReturnsFiresAProtectedStopOnlyNearTheMark(int tradePrice, int expectedLots) {
+        OrderRequest stop = createStop(102, 0);
+        stop.triggerKind = TriggerKind.MARK_AT_OR_ABOVE;
+        stop.followsLastPrice = true;
+        stop.isPriceProtected = true;
+        driver.sendCommand(A, stop.encodeCommand());
+        placeOrder(C, Side.SELL, 1, tradePrice);
+        driver.executeInputs(driver.encodeNextRequests(
+                D,
+                List.of(
+                        createOrder(Side.BUY, 1, tradePrice).encodeCommand(),
+                        createOrder(Side.SELL, 1, 97).encodeCommand())));
+        reportInOneBatch(100);
+        assertThat(getPositionLots(A)).isEqualTo(expectedLots);
+    }
+
+    @Test
+    void withheldStopHoldsBackNoTrailingStop() {
+        OrderRequest stop = createStop(99, 0);
+        stop.timeInForce = TimeInForce.GTD;
+        stop.expireTimeMs = driver.getTimeMs() + 100;
+        driver.sendCommand(C, stop.encodeCommand());
+        driver.sendCommand(A, createStop(0, 50_000).encodeCommand());
+        driver.setClockOffsets(0, 200);
+        reportInOneBatch(98, 110, 104);
+        driver.drainPendingWork();
+        assertThat(List.of(getPositionLots(A), getPositionLots(C))).containsExactly(-1L, 0L);
+    }
+
+    @Test
+    void queuedPricesDoNotPreventAReturnToVersion5() {
+        sendCommands(A, 100, _ -> createStop(99, 0).encodeCommand());
+        reportInOneBatch(97, 100);
+        executor.setRulesVersion(RulesVersion.V5);
+        reportInOneBatch(97);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isEqualTo(-100);
+    }
+
+    /** Each stop's outcome is computed from the prices alone. Paths of 60 prices have more turning points than a queue holds. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void randomPricesFireExactlyTheStopsThatTheyReach(int seed) {
+        var draws = new Draws(seed);
+        int[] prices = IntStream.range(0, seed % 2 == 0 ? 60 : 8)
+                .map(_ -> draws.drawInt(93, 108))
+                .toArray();
+        List<Long> expectedIds = new ArrayList<>();
+        for (int index = 0; index < 80; index++) {
+            int callbackPpm = draws.drawChance(0.5) ? 10_000 * draws.drawInt(1, 20) : 0;
+            int triggerPrice = callbackPpm == 0 ? draws.drawInt(88, 99) : draws.drawInt(100, 106);
+            long orderId = driver.sendCommand(
+                            A, createStop(triggerPrice, callbackPpm).encodeCommand())
+                    .orderId();
+            if (isReached(prices, triggerPrice, callbackPpm)) {
+                expectedIds.add(orderId);
+            }
+        }
+        for (int start = 0; start < prices.length; ) {
+            int end = Math.min(prices.length, start + draws.drawInt(1, 50));
+            reportInOneBatch(Arrays.copyOfRange(prices, start, end));
+            start = end;
+        }
+        driver.drainPendingWork();
+
+        assertThat(expectedIds).hasSizeBetween(10, 75);
+        assertThat(takeMessages(OrderEventDecoder.class).stream()
+                        .filter(event -> event.status() == OrderStatus.FILLED)
+                        .map(OrderEventDecoder::orderId))
+                .containsExactlyInAnyOrderElementsOf(expectedIds);
+    }
+
+    private static boolean isReached(int[] prices, int triggerPrice, int callbackPpm) {
+        long extremeTicks = triggerPrice == 100 ? convertToTicks(100) : 0;
+        for (int price : prices) {
+            long ticks = convertToTicks(price);
+            extremeTicks = price >= triggerPrice ? Math.max(extremeTicks, ticks) : extremeTicks;
+            if (callbackPpm == 0
+                    ? price <= triggerPrice
+                    : ticks <= extremeTicks - extremeTicks * callbackPpm / 1_000_000) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static OrderRequest createStop(double triggerPrice, int callbackPpm) {
+        OrderRequest stop = createOrder(Side.SELL, 1, 0);
+        stop.isStop = true;
+        stop.isMarket = true;
+        stop.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+        stop.triggerPriceTicks = convertToTicks(triggerPrice);
+        stop.callbackPpm = callbackPpm;
+        return stop;
+    }
+
+    private void reportInOneBatch(int... prices) {
+        List<EncodedMessage> reports = Arrays.stream(prices)
+                .mapToObj(price -> Commands.encodePriceReport(Map.of(1, convertToTicks(price))))
+                .toList();
+        driver.executeInputs(driver.encodeNextRequests(ORACLE, reports));
+    }
+}
