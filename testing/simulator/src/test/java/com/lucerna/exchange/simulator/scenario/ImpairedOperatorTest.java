@@ -83,6 +83,10 @@ class ImpairedOperatorTest {
             simulation.waitUntilHealthy();
             OperatorServer leader = getLeader(simulation);
             List<OperatorServer> followers = listFollowers(simulation);
+            // With these delays, the follower without a majority has the lowest delay to one.
+            List<Host> operatorHosts = simulation.getActiveCluster().listHosts();
+            operatorHosts.forEach(first -> operatorHosts.forEach(
+                    second -> simulation.environment.fabric().delayRoutes(first, second, 4)));
             Runnable healFollower = simulation.injector.partitionHosts(
                     listHosts(followers.subList(0, 1)), listHosts(followers.subList(1, 4)));
             simulation.runForMs(3_000);
