@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ public final class EngineAgent implements Agent {
 
     @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated at each use.
     private final IntFunction<@Nullable LogEntry> entryByDistance = this::peekEntry;
+
+    /** For each entry that {@link #peekEntry} has found, the distance of its slot from the one that is executing. */
+    private final IntArrayList entrySlotDistances = new IntArrayList();
 
     private final BatchList batches = new BatchList();
     private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
@@ -136,10 +140,11 @@ public final class EngineAgent implements Agent {
             return 1;
         }
         OutputBuffer output = pipeline.claimOutputBlock();
-        int batchCount = applyBatches(current, slot, output);
-        if (batchCount > 0) {
-            recordEngineStatus(current, getWaitingSlot(batchCount - 1));
-            return batchCount;
+        entrySlotDistances.clear();
+        int runSlotCount = slot.kind == Slot.Kind.ENTRY ? applyBatches(current, slot, output) : 0;
+        if (runSlotCount > 0) {
+            recordEngineStatus(current, getWaitingSlot(runSlotCount - 1));
+            return runSlotCount;
         }
         int startOffset = output.getLength();
         if (slot.kind == Slot.Kind.ENTRY) {
@@ -152,7 +157,7 @@ public final class EngineAgent implements Agent {
         return 1;
     }
 
-    /** Executes a run of batches from {@code first} on if the backlog is long enough, and returns their count. */
+    /** Executes a run of batches from {@code first} on if the backlog is long enough, and returns the count of its slots. */
     private int applyBatches(StateMachine current, Slot first, OutputBuffer output) {
         long runBytes = Math.max(first.inputLength, pipeline.getUnexecutedInputBytes() / RUNS_PER_BACKLOG);
         if (runBytes < MIN_RUN_BYTES) {
@@ -166,17 +171,19 @@ public final class EngineAgent implements Agent {
         }
         long meanNs = (clock.nanoTime() - startNs) / batchCount;
         executionNs.recordValue(meanNs);
-        for (int distance = 0; distance < batchCount; distance++) {
+        int slotCount = entrySlotDistances.getInt(batchCount - 1) + 1;
+        for (int distance = 0, batchIndex = -1; distance < slotCount; distance++) {
             Slot slot = getWaitingSlot(distance);
-            slot.hasEffect = true;
+            slot.hasEffect = slot.kind == Slot.Kind.ENTRY;
+            batchIndex += slot.hasEffect ? 1 : 0;
             slot.hasEngineStatus = false;
             slot.executionNs = meanNs;
-            slot.position = batches.getPosition(distance);
-            slot.timeMs = batches.getTimeMs(distance);
-            slot.setOutput(output, startOffset, batches.getOutputEnd(distance));
-            startOffset = batches.getOutputEnd(distance);
+            slot.position = batches.getPosition(batchIndex);
+            slot.timeMs = batches.getTimeMs(batchIndex);
+            slot.setOutput(output, startOffset, batches.getOutputEnd(batchIndex));
+            startOffset = batches.getOutputEnd(batchIndex);
         }
-        return batchCount;
+        return slotCount;
     }
 
     private Slot getWaitingSlot(int distance) {
@@ -214,11 +221,20 @@ public final class EngineAgent implements Agent {
         }
     }
 
-    private @Nullable LogEntry peekEntry(int distance) {
-        Slot slot = pipeline.peekUnexecuted(distance);
-        return slot == null || slot.kind != Slot.Kind.ENTRY
-                ? null
-                : upcomingEntry.wrap(slot.getInput(), 0, slot.inputLength);
+    /** Raft's own entries do not count, because a logged hash can follow each batch. */
+    private @Nullable LogEntry peekEntry(int entryDistance) {
+        int distance = entrySlotDistances.isEmpty() ? 0 : entrySlotDistances.getInt(entrySlotDistances.size() - 1) + 1;
+        for (; entrySlotDistances.size() <= entryDistance; distance++) {
+            Slot slot = pipeline.peekUnexecuted(distance);
+            if (slot == null || slot.kind == Slot.Kind.QUERY || slot.kind == Slot.Kind.LOAD) {
+                return null;
+            }
+            if (slot.kind == Slot.Kind.ENTRY) {
+                entrySlotDistances.addInt(distance);
+            }
+        }
+        Slot slot = getWaitingSlot(entrySlotDistances.getInt(entryDistance));
+        return upcomingEntry.wrap(slot.getInput(), 0, slot.inputLength);
     }
 
     private int answerFeedQuery() {

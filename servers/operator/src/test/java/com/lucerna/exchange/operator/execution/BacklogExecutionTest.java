@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs of batches and delegated hashing must give the outputs and hashes of one entry at a time. */
 final class BacklogExecutionTest {
@@ -37,12 +37,12 @@ final class BacklogExecutionTest {
     private final AtomicInteger partialRunCount = new AtomicInteger();
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void backlogHasTheHashesOfSerialExecution(long seed) {
+    @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true"})
+    void backlogHasTheHashesOfSerialExecution(long seed, boolean hasAnnotations) {
         var random = new SplittableRandom(seed);
         List<LogEntry> entries = createEntries(random);
 
-        List<Long> actualPrefixes = executeInPipeline(entries, random);
+        List<Long> actualPrefixes = executeInPipeline(entries, random, hasAnnotations);
 
         assertThat(actualPrefixes).isEqualTo(executeSerially(entries));
         assertThat(longestRunCount.get()).isGreaterThan(10);
@@ -84,7 +84,7 @@ final class BacklogExecutionTest {
         return prefixes;
     }
 
-    private List<Long> executeInPipeline(List<LogEntry> entries, SplittableRandom random) {
+    private List<Long> executeInPipeline(List<LogEntry> entries, SplittableRandom random, boolean hasAnnotations) {
         var pipeline = new Pipeline(4096);
         var engine = new EngineAgent(pipeline, new FeedQueries(2), () -> 0, () -> {}, new Metrics());
         List<Long> prefixes = new ArrayList<>();
@@ -107,12 +107,19 @@ final class BacklogExecutionTest {
                     Slot slot = pipeline.claimSlot(Slot.Kind.ENTRY, 0, 0);
                     pipeline.putInput(slot, entry.getBuffer(), 0, entry.getLength());
                     pipeline.markSubmitted(slot);
+                    if (hasAnnotations && pipeline.canSubmit()) {
+                        pipeline.markSubmitted(pipeline.claimSlot(Slot.Kind.RAFT_ENTRY, 0, 0));
+                    }
                 }
                 engine.doWork();
                 hashStage.hashOrDelegateSlots(/* isReplaying= */ random.nextBoolean());
                 for (Slot slot; (slot = pipeline.peekUnhashed()) != null; pipeline.markPublished()) {
                     if (slot.kind == Slot.Kind.ENTRY) {
                         prefixes.add(slot.getHashPrefix());
+                    } else if (slot.kind == Slot.Kind.RAFT_ENTRY) {
+                        assertThat(slot.getHashPrefix()).isEqualTo(prefixes.getLast());
+                        assertThat(slot.position)
+                                .isEqualTo(entries.get(prefixes.size() - 1).getPosition());
                     }
                     pipeline.markHashed(slot);
                     pipeline.markReleased(slot);
