@@ -14,4 +14,6 @@ State: fixed.
 
 **Cost.** One read of a market's candles every 5 s while a gap lasts.
 
+The tester's script accepts only the trade or a refusal, so it still reports the bug. A copy that also accepts the mark, which the tester had proposed, does not.
+
 **Test.** `TickerTest.coversTheWholeDayOnceTheArchiveHasFilledItsGap`, `marksAPartialDayUntilItHasReadTheFilledGap` and `servesTheTradesOfTheFeedIfTheExchangeHasNoArchive`.
