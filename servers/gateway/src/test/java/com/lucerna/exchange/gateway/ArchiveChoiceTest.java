@@ -63,6 +63,17 @@ class ArchiveChoiceTest {
         assertThat(executeRead()).isEqualTo(2);
     }
 
+    @Test
+    void comparesANewGapAtOnceAfterOneThatBothArchivesHave() {
+        createArchives(100, 100);
+        assertThat(executeRead()).isZero();
+
+        gapLengthsMs = new int[] {300, 0};
+        assertThat(executeRead()).isEqualTo(1);
+        gapLengthsMs = new int[] {0, 200};
+        assertThat(executeRead()).isZero();
+    }
+
     private void createArchives(int... lengthsMs) {
         gapLengthsMs = lengthsMs;
         List<InetSocketAddress> addresses = IntStream.range(0, lengthsMs.length)

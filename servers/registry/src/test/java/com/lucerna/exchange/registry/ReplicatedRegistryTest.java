@@ -4,11 +4,13 @@ import static com.lucerna.exchange.registry.RegistryFixture.ACCOUNT_ID;
 import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.RegistryReplicas;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -26,6 +28,7 @@ import com.lucerna.exchange.settlement.Wallet;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.PemCertificate;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -173,6 +176,23 @@ class ReplicatedRegistryTest {
 
             assertThatThrownBy(() -> client.getResource("snapshotsupport", Boolean.class))
                     .isInstanceOf(RegistryUnavailableException.class);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-ledger-lead-05-client-cannot-reach-the-leader",
+            message = "the read through the followers")
+    void servesAClientThatReachesOnlyTheFollowers() {
+        startAndFundVault();
+        List<URI> followerUris = RegistryReplicas.listReplicas(cluster.deployment).stream()
+                .skip(1)
+                .map(RegistryReplicas.Replica::createUri)
+                .toList();
+        try (var client = new HttpRegistry(followerUris, RegistryTls.createClientContext(cluster.deployment))) {
+            assertThat(catchThrowable(client.acceptUnconfirmedReads()::getStatus))
+                    .as("the read through the followers")
+                    .isNull();
         }
     }
 

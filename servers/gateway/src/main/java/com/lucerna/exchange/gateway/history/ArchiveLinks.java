@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ArchiveQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HistoryRefusalReason;
 import com.lucerna.exchange.protocol.sbe.HistoryRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyDecoder;
@@ -15,10 +16,13 @@ import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveLinks implements LinkListener {
     private static final long REPLY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** All archives may have the same gaps, and the other may be silent, so few reads wait for a second reply. */
+    /** For this long, no read waits for a second reply after the other archive was silent, or had no less of the same gaps. */
     private static final long COMPARISON_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
     /** Receives the reply message of a read. */
@@ -69,12 +73,18 @@ public final class ArchiveLinks implements LinkListener {
     private long nextComparisonNs;
     private int comparisonCount;
 
+    /** The results of {@link #listLostPeriods} that remained after a comparison, until {@link #sharedGapsExpiryNs}. */
+    private final Set<List<Long>> sharedGaps = new HashSet<>();
+
+    private long sharedGapsExpiryNs;
+
     public ArchiveLinks(List<InetSocketAddress> addresses, Network network, NanoClock clock, ReplyHandler handler) {
         this.addresses = addresses;
         this.network = network;
         this.clock = clock;
         this.handler = handler;
         nextComparisonNs = clock.nanoTime();
+        sharedGapsExpiryNs = nextComparisonNs;
     }
 
     public void sendQuery(Query query) {
@@ -118,6 +128,7 @@ public final class ArchiveLinks implements LinkListener {
     private void retryAttempt(Attempt failed) {
         attempts.remove(failed.query().queryId());
         if (failed.firstReply() != null) {
+            nextComparisonNs = clock.nanoTime() + COMPARISON_INTERVAL_NS;
             deliverReply(failed.query(), failed.firstReply());
         } else {
             startAttempt(
@@ -131,12 +142,14 @@ public final class ArchiveLinks implements LinkListener {
         if (first != null) {
             Reply better = reply.missingMs() < first.missingMs() ? reply : first;
             preferredIndex = better.archiveIndex();
+            if (better.missingMs() > 0) {
+                sharedGaps.add(listLostPeriods(better.message()));
+            }
             deliverReply(attempt.query(), better);
         } else if (reply.missingMs() > 0
                 && attempt.attemptCount() == 1
                 && addresses.size() > 1
-                && clock.nanoTime() - nextComparisonNs >= 0) {
-            nextComparisonNs = clock.nanoTime() + COMPARISON_INTERVAL_NS;
+                && isComparisonDue(message)) {
             var copy = new UnsafeBuffer(new byte[message.capacity()]);
             copy.putBytes(0, message, 0, message.capacity());
             int otherIndex = (reply.archiveIndex() + 1 + comparisonCount++ % (addresses.size() - 1)) % addresses.size();
@@ -147,6 +160,27 @@ public final class ArchiveLinks implements LinkListener {
             preferredIndex = attempt.attemptCount() > 1 ? reply.archiveIndex() : preferredIndex;
             deliverReply(attempt.query(), reply);
         }
+    }
+
+    private boolean isComparisonDue(DirectBuffer message) {
+        long nowNs = clock.nanoTime();
+        if (nowNs - sharedGapsExpiryNs >= 0) {
+            sharedGaps.clear();
+            sharedGapsExpiryNs = nowNs + COMPARISON_INTERVAL_NS;
+        }
+        return nowNs - nextComparisonNs >= 0 && !sharedGaps.contains(listLostPeriods(message));
+    }
+
+    /** Returns the start and the end of each gap of a {@code HistoryReply}, except for the retention's, whose end moves with the time. */
+    private static List<Long> listLostPeriods(DirectBuffer message) {
+        List<Long> timesMs = new ArrayList<>();
+        for (var gap :
+                Messages.wrapDecoder(new HistoryReplyDecoder(), message, 0).gaps()) {
+            if (gap.isExpired() != Flag.YES) {
+                timesMs.addAll(List.of(gap.fromTimeMs(), gap.toTimeMs()));
+            }
+        }
+        return timesMs;
     }
 
     /** Returns the total length of a reply's gaps. */

@@ -1,0 +1,14 @@
+# A client that reaches only the registry's followers is refused
+
+State: open.
+
+**Found by** a model tester, by reading.
+
+**How it shows.** If the operators reach the leading replica but a gateway or a trader does not, the other two answer 503 for as long as that lasts. Nothing is lost.
+
+**Cause.** Only operators count toward the leadership, because the leader needs their receipts. A follower relays nothing.
+
+**Possible fix.** A follower could relay the public routes, without its certificate. That was designed, but not built. A relay waits in its client's queue, so a follower that becomes the leader meanwhile can block that client, or wait for itself.
+It therefore needs a queue of its own, and the audit's failover times must be measured again. Letting clients count toward the leadership would let anyone move it.
+
+**Test.** `ReplicatedRegistryTest.servesAClientThatReachesOnlyTheFollowers`, an expected failure.
