@@ -1,9 +1,6 @@
 # kb27: A restore makes revoked keys valid again
 
-State: open.
-
-A revocation through the SDK that never reached the registry, and that no surviving log holds, is still lost in a restore, as the expected failure
-`AdministratorCommandTest.keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog` shows.
+State: fixed.
 
 **Found by** the project itself, and listed as a limit in the manual.
 
@@ -25,10 +22,11 @@ acknowledgment, and be lost with the same disk as the log.
 `admin revoke-key` also records each acknowledged revocation in its deployment directory (`RevocationRecords`), which `restore` reads there.
 A model tester found that those ids did not raise `first_key_id`, so a later key could get a refused id; they now do. A command that ends with an unknown outcome records nothing.
 
-**What remains.** If a program revoked the key, the registry was down and every log that holds the revocation is lost too, the surviving disks are as if it had never been made, like those after
-every other lost entry. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.
-A copy on a further disk, such as a gateway's, would narrow the case to the loss of that disk too, and was not built. Refusing revocations while the registry is down would keep a leaked key working.
-The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
+A revocation by a program was still lost with every log while the registry was down. Under rules version 6 the engine sends a `KeyRevokedOutput` to all shards.
+Each gateway syncs the key to its file `revoked-keys` before it releases the result, and `restore` reads those files (`GatewayRevocations`). That adds two syncs to a revocation, and to the results behind it.
+
+**Limit.** If the gateways' disks are lost or full too, the surviving disks are as if the revocation had never been made. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.
+Refusing revocations while the registry is down would keep a leaked key working. The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
 
 **Failed attempt.** To refuse both, `restore` was made to rotate and retire the master secret. On real processes the revoked key then got `BAD_PROOF`, but so did the key of a trader who had revoked nothing.
 And the expected failure remained: the revoked id is still valid, so its new secret works, and the administrator, who must now send every trader a new secret, has no record of which to leave out. The change was undone.
@@ -36,4 +34,4 @@ And the expected failure remained: the revoked id is still valid, so its new sec
 **Cost.** Two routes and two tables, whose rows an earlier registry cannot replay. One journal entry for each batch of key changes. After a restore
 of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start. `restore` replays one more log for each that is longer than its source.
 
-**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore`, `keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog` and `KeyChangePublisherTest`.
+**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore`, `keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog`, `keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog`, `AccountChangeTest.holdsTheResultOfARevocationUntilTheKeyIsSynced` and `KeyChangePublisherTest`.

@@ -171,4 +171,8 @@
     <field name="connectionId" id="2" type="int32"/>
     <field name="listenKeyGeneration" id="3" type="int32"/>
   </sbe:message>
+  <!-- Sent to all shards when an API key is revoked. -->
+  <sbe:message name="KeyRevokedOutput" id="127" sinceVersion="5">
+    <field name="keyId" id="1" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -4,8 +4,11 @@ import static com.lucerna.exchange.gateway.TestMessages.ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
+import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.KeyChangedOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.KeyRevokedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import java.util.List;
@@ -38,6 +41,24 @@ class AccountChangeTest {
 
         assertThat(subAccountClient.takeReceived()).isEmpty();
         assertThat(sendOrders()).anyMatch(reply -> reply.contains("RATE_LIMITED"));
+    }
+
+    /** The watermark already covers the entry, as after the sync of another shard. */
+    @Test
+    void holdsTheResultOfARevocationUntilTheKeyIsSynced() {
+        client.sendRequests(1, ORDER);
+        fixture.store.updateState(state ->
+                state.addEntry(new Watermark(1, Long.MAX_VALUE, 0, 0), new ReleasedHash(1, Long.MAX_VALUE, 0, 0)));
+        fixture.syncState();
+        fixture.isDiskStalled = true;
+
+        fixture.leader.sendOutput(encode(new KeyRevokedOutputEncoder(), output -> output.keyId(9)));
+        fixture.leader.sendResults(client, 1);
+
+        assertThat(client.takeReceived()).isEmpty();
+        assertThat(fixture.store.getUnsyncedKeyIds()).containsExactly(9);
+        fixture.syncState();
+        assertThat(client.takeReceived()).hasSize(1);
     }
 
     @Test

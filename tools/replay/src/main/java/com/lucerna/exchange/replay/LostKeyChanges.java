@@ -1,6 +1,7 @@
 package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.GatewayRevocations;
 import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -46,10 +47,15 @@ final class LostKeyChanges {
         addChange(registered.maxEngineKeyId(), /* isRevoked= */ false);
     }
 
-    /** Returns the keys of the administrator's records, and all that their revocation would revoke in {@code restored}. */
+    /** Returns the keys of the administrator's and the gateways' records, and all that their revocation would revoke in {@code restored}. */
     static Set<Integer> listRecordedKeyIds(Deployment deployment, Engine restored) {
         Set<Integer> keyIds = new HashSet<>();
         var pendingIds = new ArrayDeque<>(new RevocationRecords(deployment).listKeyIds());
+        deployment.loadManifest().listGatewayIds().stream()
+                .map(id -> deployment.getDataDirectory(Deployment.getGatewayName(id)))
+                .flatMapToInt(directory -> new GatewayRevocations(directory).listKeyIds())
+                .filter(keyId -> !restored.isKeyRevoked(keyId))
+                .forEach(pendingIds::add);
         for (Integer keyId; (keyId = pendingIds.poll()) != null; ) {
             if (keyIds.add(keyId)) {
                 IntStream.of(restored.listCreatedKeyIds(keyId)).forEach(pendingIds::add);

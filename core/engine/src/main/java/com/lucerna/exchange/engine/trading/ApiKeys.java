@@ -113,6 +113,7 @@ final class ApiKeys {
         state.owners.removeKey(key);
         oracle.dropSources(keyId);
         connections.endSessionsOfKey(key);
+        connections.reportRevocation(keyId);
         listener.onKeyChanged(keyId, true);
         // Whoever held the key could read the secrets of the keys that it created.
         for (int createdKeyId : state.owners.listCreatedKeyIds(keyId)) {

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.AbsenceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.KeyRevokedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
@@ -174,6 +175,14 @@ final class Connections {
     void endSessionsOfKey(long key) {
         for (long session : sessions.listSessionsOfKey(key).toArray()) {
             endSession(session, SessionEndReason.KEY_REVOKED, 0);
+        }
+    }
+
+    /** Gateways keep the key on their disks, where it outlives the entries that a restore loses. */
+    void reportRevocation(int keyId) {
+        if (state.getRules().reportsRevocations()) {
+            events.beginMessage(new KeyRevokedOutputEncoder(), OutputRecord.ROUTE_GATEWAY, OutputRecord.ALL_SHARDS)
+                    .keyId(keyId);
         }
     }
 

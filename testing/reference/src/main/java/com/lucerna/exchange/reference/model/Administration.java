@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.KeyRevokedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
@@ -211,6 +212,12 @@ final class Administration {
         state.revokedKeyIds.add(keyId);
         state.markets.values().forEach(market -> market.sources.remove(keyId));
         sessions.endSessions(session -> session.key.id() == keyId, SessionEndReason.KEY_REVOKED);
+        if (state.hasRules(RulesVersion.V6)) {
+            events.emitRecord(
+                    OutputRecord.ROUTE_GATEWAY,
+                    OutputRecord.ALL_SHARDS,
+                    events.beginMessage(new KeyRevokedOutputEncoder()).keyId(keyId));
+        }
         state.ownership.creatorKeyIds.forEach((createdKeyId, creatorKeyId) -> {
             if (creatorKeyId == keyId && !state.revokedKeyIds.contains(createdKeyId)) {
                 revokeKey(senderKeyId, createdKeyId);

@@ -15,7 +15,6 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.console.ConsoleServer;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -205,7 +204,6 @@ final class AdministratorCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb27", message = "the refusal of a key that was revoked during a registry outage")
     void keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog() {
         checkRevocationDuringARegistryOutage(this::revokeKeyBySdk, this::wipeAllLogs);
     }
