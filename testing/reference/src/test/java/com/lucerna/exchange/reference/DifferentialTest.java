@@ -44,7 +44,10 @@ final class DifferentialTest {
                         seed + RandomHistory.EXTENDED_SEED_OFFSET,
                         seed + RandomHistory.MAKER_SEED_OFFSET,
                         seed + RandomHistory.OWNER_SEED_OFFSET,
-                        seed + RandomHistory.MARGIN_SEED_OFFSET))
+                        seed + RandomHistory.MARGIN_SEED_OFFSET,
+                        seed + RandomHistory.SILENCE_SEED_OFFSET))
+                .filter(seed ->
+                        seed < RandomHistory.SILENCE_SEED_OFFSET || (rulesVersion >= RulesVersion.V6 && seed % 2 == 0))
                 .filter(seed -> seed < RandomHistory.OWNER_SEED_OFFSET || rulesVersion >= RulesVersion.V5)
                 .filter(seed ->
                         seed < RandomHistory.MAKER_SEED_OFFSET || rulesVersion >= RulesVersion.V5 || seed % 20 == 0)

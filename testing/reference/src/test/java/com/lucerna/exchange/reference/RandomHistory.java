@@ -59,6 +59,9 @@ final class RandomHistory {
     /** Seeds from this value on also draw leverages, isolated margin and the terms of {@code PlaceStopOrder}. */
     static final long MARGIN_SEED_OFFSET = 20_000_000_000L;
 
+    /** Seeds from this value to {@link #SINGLE_COMMAND_SEED_OFFSET} also draw silent gateways. */
+    static final long SILENCE_SEED_OFFSET = 30_000_000_000L;
+
     /** Seeds from this value on have three traders, and at most one command in a batch, so that a check follows each command. */
     static final long SINGLE_COMMAND_SEED_OFFSET = 40_000_000_000L;
 
@@ -110,6 +113,7 @@ final class RandomHistory {
     private final boolean hasMakers;
     private final boolean hasMargins;
     private final boolean hasSingleCommands;
+    private final boolean hasSilences;
     private List<EncodedMessage> clockInputs = List.of();
     private int rulesVersion;
     private long position;
@@ -124,6 +128,7 @@ final class RandomHistory {
         this.clockDraws = new Draws(~seed);
         this.clockStepProbability = clockDraws.pickOne(0.0, 0.0, 0.05);
         this.hasSingleCommands = seed >= SINGLE_COMMAND_SEED_OFFSET;
+        this.hasSilences = seed >= SILENCE_SEED_OFFSET && !hasSingleCommands;
         this.isCalm = draws.drawChance(hasSingleCommands ? 0.7 : 0.35);
         this.generator = new CommandGenerator(draws, isCalm);
         this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
@@ -154,6 +159,11 @@ final class RandomHistory {
                     ? draws.pickOne(0, 0, 1, 40, 250, 500)
                     : draws.pickOne(-300, 750, 1000, 1500, 10_000, 60_000);
             List<EncodedMessage> inputs = new ArrayList<>(drawClockInputs());
+            if (hasSilences && clockDraws.drawChance(0.3)) {
+                inputs.add(clockDraws.corruptMessage(Inputs.encodeSilentGateway(
+                        clockDraws.pickOne(0, 0, 0, 1, 255),
+                        clockDraws.distortInt(clockDraws.pickOne(749, 750, 4_000)))));
+            }
             for (int count = hasSingleCommands ? 1 : draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
                 EncodedMessage input = ownerCount > 0 && draws.drawChance(0.2) ? drawOwnerInput() : drawInput();
                 sentInputs.add(input);

@@ -20,9 +20,13 @@ public final class Sessions {
     public final AssignedIds assignedKeyIds;
     public final Table table;
     public final StoredResults results;
+    public final SilentSessions silent = new SilentSessions();
 
     /** Derived: the ids of the connected sessions, by (shardId, sessionId). */
     private final SortedIndex connectedIds;
+
+    /** Derived: the same ids, by (accountId, sessionId). */
+    private final SortedIndex connectedIdsByAccount;
 
     /** Derived: all other sessions. */
     private final DisconnectedSessions disconnected;
@@ -44,8 +48,9 @@ public final class Sessions {
         keyIds = new IdSet(store, "key ids", EngineLimits.MAX_ID);
         assignedKeyIds = new AssignedIds(keyIds);
         results = new StoredResults(store);
-        Table nodes = SortedIndex.createNodeTable(store, EngineLimits.MAX_SESSIONS);
+        Table nodes = SortedIndex.createNodeTable(store, 2 * EngineLimits.MAX_SESSIONS);
         connectedIds = new SortedIndex(nodes);
+        connectedIdsByAccount = new SortedIndex(nodes);
         disconnected = new DisconnectedSessions(table, keys, nodes);
         accountIds = store.createRegion("account ids of sessions", (EngineLimits.MAX_SESSIONS + 1L) * Integer.BYTES);
         sessionsAddress = table.getAddress();
@@ -125,6 +130,7 @@ public final class Sessions {
         int sessionId = SessionRecord.SESSION_ID.get(session);
         if (SessionRecord.IS_CONNECTED.get(session) != 0) {
             connectedIds.addEntry(SessionRecord.SHARD_ID.get(session), sessionId, sessionId);
+            connectedIdsByAccount.addEntry(SessionRecord.ACCOUNT_ID.get(session), sessionId, sessionId);
         } else {
             disconnected.addSession(session);
         }
@@ -133,6 +139,8 @@ public final class Sessions {
     private void unindexSession(long session) {
         if (SessionRecord.IS_CONNECTED.get(session) != 0) {
             connectedIds.removeEntry(SessionRecord.SHARD_ID.get(session), SessionRecord.SESSION_ID.get(session));
+            connectedIdsByAccount.removeEntry(
+                    SessionRecord.ACCOUNT_ID.get(session), SessionRecord.SESSION_ID.get(session));
         } else {
             disconnected.removeSession(session);
         }
@@ -151,8 +159,17 @@ public final class Sessions {
 
     /** Returns the session with the lowest id that is connected on {@code shardId}, or no record. */
     public long findFirstConnectedSession(int shardId) {
-        long node = connectedIds.findHigherNode(shardId, 0);
-        return node != NO_RECORD && SortedIndex.getMajor(node) == shardId
+        return findNextSession(connectedIds, shardId, 0);
+    }
+
+    /** Returns the account's connected session with the lowest id above {@code sessionId}, or no record. */
+    long findNextConnectedSession(int accountId, int sessionId) {
+        return findNextSession(connectedIdsByAccount, accountId, sessionId);
+    }
+
+    private long findNextSession(SortedIndex sessionIds, int major, int sessionId) {
+        long node = sessionIds.findHigherNode(major, sessionId);
+        return node != NO_RECORD && SortedIndex.getMajor(node) == major
                 ? findSession(SortedIndex.getValue(node))
                 : NO_RECORD;
     }

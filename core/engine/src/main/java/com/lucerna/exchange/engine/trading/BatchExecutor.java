@@ -30,6 +30,7 @@ import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerDepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
@@ -59,6 +60,7 @@ public final class BatchExecutor {
     private final DepositInputDecoder deposit = new DepositInputDecoder();
     private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
     private final TimedShardLostInputDecoder timedShardLost = new TimedShardLostInputDecoder();
+    private final SilentGatewaysInputDecoder silentGateways = new SilentGatewaysInputDecoder();
     private final OutageInputDecoder outage = new OutageInputDecoder();
     private final TimedDisconnectInputDecoder timedDisconnect = new TimedDisconnectInputDecoder();
     private final long[] clockInputs = new long[BatchSteps.CLOCK_INPUT_COUNT];
@@ -172,6 +174,7 @@ public final class BatchExecutor {
         context.stepBudget.resetBudget();
         riskScan.runSlice();
         context.isolatedMargin.releaseDueAccounts();
+        state.sessions.silent.clearGateways();
         state.idempotency.freeExpiredEntries(length);
         context.counters.publishSums();
         context.events.flushRecords();
@@ -274,6 +277,8 @@ public final class BatchExecutor {
                         state,
                         previousServedTimeMs,
                         context.input.wrapDecoder(outage, message).durationMs());
+            case SilentGatewaysInputDecoder.TEMPLATE_ID ->
+                state.sessions.silent.setGateways(state, context.input.wrapDecoder(silentGateways, message));
             case MemoryPressureInputDecoder.TEMPLATE_ID -> state.hasMemoryPressure = true;
             case DepositInputDecoder.TEMPLATE_ID ->
                 context.ledger.creditDeposit(context.input.wrapDecoder(deposit, message));

@@ -46,6 +46,8 @@ final class GatewayLeases {
             }
         }
 
+        sequencer.getSilentGateways().updateGateways(shards.getShards());
+
         if (!isLeading) {
             serviceLease.revokeLease(isAnyShardServing, nowNs);
         }
@@ -64,6 +66,6 @@ final class GatewayLeases {
                 shard.id);
         shard.closeLink();
         shard.closeControlLink();
-        sequencer.offerShardLoss(shard.id, sinceExitMs);
+        sequencer.offerShardLoss(shard.id, Math.max(sinceExitMs, shard.lease.getSilenceMs()));
     }
 }

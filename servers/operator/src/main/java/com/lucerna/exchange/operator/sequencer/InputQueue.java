@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
+import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputEncoder;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
@@ -18,10 +19,11 @@ import org.agrona.collections.IntArrayQueue;
  */
 final class InputQueue {
     private static final int PREFIX_BYTES = LogEntry.HEADER_BYTES
-            + 4 * (MessageList.LENGTH_BYTES + Messages.HEADER_BYTES)
+            + 5 * (MessageList.LENGTH_BYTES + Messages.HEADER_BYTES)
             + SteadyTimeInputEncoder.BLOCK_LENGTH
             + ClockInputEncoder.BLOCK_LENGTH
-            + OutageInputEncoder.BLOCK_LENGTH;
+            + OutageInputEncoder.BLOCK_LENGTH
+            + SilentGatewaysInputEncoder.BLOCK_LENGTH;
 
     /** The largest entry: one list of the largest size, or shorter lists that together are no larger. */
     static final int MAX_ENTRY_BYTES = PREFIX_BYTES + InputValidator.MAX_INPUTS_BYTES;
@@ -67,7 +69,7 @@ final class InputQueue {
     /**
      * Appends the oldest inputs, or none if the queue is empty, as one batch. Returns false if the log is full.
      *
-     * @param clockInput a list that precedes them: at most the {@link BatchClock}'s inputs, an {@code OutageInput} and a {@code MemoryPressureInput}
+     * @param clockInput a list that precedes them: at most the {@link BatchClock}'s inputs, an {@code OutageInput}, a {@code MemoryPressureInput} and a {@code SilentGatewaysInput}
      */
     boolean appendBatch(LogAppender appender, long timeMs, MessageListWriter clockInput) {
         int length = closedLengths.isEmpty() ? openLength : closedLengths.peekInt();

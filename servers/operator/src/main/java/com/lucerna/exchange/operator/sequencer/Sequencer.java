@@ -68,6 +68,7 @@ public final class Sequencer {
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
     private final MessageListWriter clockInput = new MessageListWriter();
     private final OutageInputEncoder outageEncoder = new OutageInputEncoder();
+    private final SilentGateways silentGateways = new SilentGateways();
     private final MemoryPressureInputEncoder pressureEncoder = new MemoryPressureInputEncoder();
     private long outageMs;
     private boolean isBatchRequested;
@@ -183,6 +184,10 @@ public final class Sequencer {
         outageMs = durationMs;
     }
 
+    SilentGateways getSilentGateways() {
+        return silentGateways;
+    }
+
     /** Makes a batch due even if no input waits. */
     void requestBatch() {
         isBatchRequested = true;
@@ -249,6 +254,9 @@ public final class Sequencer {
         }
         if (memory.hasPressure() && state.getRulesVersion() >= RulesVersion.V4) {
             clockInput.end(clockInput.begin(pressureEncoder));
+        }
+        if (state.getRulesVersion() >= RulesVersion.V6) {
+            silentGateways.encodeInput(clockInput);
         }
         InputQueue queue = reportedDisconnects.getQueuedBytes() > 0 ? reportedDisconnects : inputs;
         if (!queue.appendBatch(appender, timeMs, clockInput)) {

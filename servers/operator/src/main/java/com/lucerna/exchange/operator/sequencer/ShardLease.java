@@ -25,6 +25,7 @@ final class ShardLease {
 
     private final long durationNs;
     private boolean isExpired;
+    private boolean isSilent;
     private boolean isAnswering;
     private long answeredProbeNs;
     private boolean isOrderLinkClosed;
@@ -69,6 +70,7 @@ final class ShardLease {
     void advanceTime(boolean isHeard, long elapsedNs, long nowNs) {
         sinceRenewalNs = isHeard ? 0 : sinceRenewalNs + elapsedNs;
         isExpired &= !isHeard;
+        isSilent = !isHeard && (isSilent || (!isOrderLinkClosed && sinceRenewalNs >= RECONNECT_TIMEOUT_NS));
         sinceCloseNs += elapsedNs;
         if (isOrderLinkClosed && isAnswering) {
             isAnswering = false;
@@ -98,6 +100,11 @@ final class ShardLease {
 
     boolean isExpired() {
         return isExpired;
+    }
+
+    /** Returns the lease time since the last frame if the shard has left its link open and unused for 750 ms, and otherwise 0. */
+    long getSilenceMs() {
+        return isSilent ? NANOSECONDS.toMillis(sinceRenewalNs) : 0;
     }
 
     /** Returns the lease time since the shard's exit closed its clients' connections, or 0 if it is only silent. */

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.MemoryPressureInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
+import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
@@ -75,6 +76,14 @@ public final class Inputs {
 
     public static EncodedMessage encodeMemoryPressure() {
         return EncodedMessage.encodeMessage(new MemoryPressureInputEncoder(), _ -> {});
+    }
+
+    /** Names one silent gateway. */
+    public static EncodedMessage encodeSilentGateway(int gatewayIndex, int durationMs) {
+        return EncodedMessage.encodeMessage(
+                new SilentGatewaysInputEncoder(),
+                input -> input.gatewayMask(gatewayIndex / 8, (short) (1 << (gatewayIndex % 8)))
+                        .durationMs(durationMs));
     }
 
     public static EncodedMessage encodeDeposit(long depositNumber, int accountId, long amount) {

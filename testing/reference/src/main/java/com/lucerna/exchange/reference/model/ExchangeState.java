@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All state of the naive engine. */
 final class ExchangeState {
@@ -80,6 +82,10 @@ final class ExchangeState {
     boolean isScanRequested;
     final ScanLevels scanLevels = new ScanLevels(this);
     boolean hasMemoryPressure;
+
+    @Nullable
+    SilentGatewaysInputDecoder silentGateways;
+
     int triggerCursor;
     long retryRound;
     int removalCursor;

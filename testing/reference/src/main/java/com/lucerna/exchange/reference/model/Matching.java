@@ -334,6 +334,9 @@ final class Matching {
         if (state.ownership.isRestricted(maker)) {
             return Step.createRemoval(OrderReason.RISK_CONTROL);
         }
+        if (state.sessions.stream().anyMatch(session -> session.suspendsOrder(state, maker))) {
+            return Step.createRemoval(OrderReason.DISCONNECT);
+        }
         long lots = Math.min(takerLots, makerLots);
         if (maker.isReduceOnly) {
             lots = Math.min(lots, makerAccount.getPosition(maker.market).getReducibleLots(maker.side));

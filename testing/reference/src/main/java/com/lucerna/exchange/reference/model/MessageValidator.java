@@ -64,6 +64,7 @@ import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
 import com.lucerna.exchange.protocol.sbe.StopsQueryDecoder;
@@ -160,7 +161,7 @@ final class MessageValidator {
                 || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();
         }
-        if (decoder instanceof UpdateRiskLimitsDecoder) {
+        if (decoder instanceof UpdateRiskLimitsDecoder || decoder instanceof SilentGatewaysInputDecoder) {
             return version < 5 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof UpdateListenKeyDecoder) {

@@ -49,6 +49,7 @@ import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
@@ -119,6 +120,7 @@ public final class ReferenceEngine implements BatchExecutor {
         state.resetStepBudgets();
         riskScan.runSlice();
         margins.releaseDueAccounts();
+        state.silentGateways = null;
         registry.forgetClosedOrders(inputs.length);
         idempotency.removeExpiredEntries(inputs.length);
         ledger.checkInvariants();
@@ -156,6 +158,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 }
                 case ShardLostInputDecoder input ->
                     sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
+                case SilentGatewaysInputDecoder input -> state.silentGateways = input;
                 case MemoryPressureInputDecoder _ -> state.hasMemoryPressure = true;
                 case DepositInputDecoder input -> ledger.creditDeposit(input);
                 case OwnerDepositInputDecoder input -> signedRequests.creditDeposit(input, message);

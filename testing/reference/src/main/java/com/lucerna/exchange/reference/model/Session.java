@@ -40,6 +40,25 @@ final class Session {
         return hasSessionScope && (triggerKind == TriggerKind.NONE || !sparesStops) ? id : 0;
     }
 
+    /** Returns whether cancel-on-disconnect would cancel {@code order}, which the key's account holds. */
+    boolean coversOrder(Order order) {
+        return hasSessionScope ? order.sessionId == id : order.triggerKind == TriggerKind.NONE || !sparesStops;
+    }
+
+    /** Returns whether this session's gateway has been silent for the grace period, and {@code order} must therefore not trade. */
+    boolean suspendsOrder(ExchangeState state, Order order) {
+        var silence = state.silentGateways;
+        int gatewayIndex = shardId / 16;
+        return silence != null
+                && silence.durationMs() >= state.disconnectGraceMs
+                && gatewayIndex < 256
+                && (silence.gatewayMask(gatewayIndex / 8) & (1 << (gatewayIndex % 8))) != 0
+                && isConnected
+                && cancelsOnDisconnect
+                && key.account().equals(order.account.getHolder())
+                && coversOrder(order);
+    }
+
     /** Runs cancel-on-disconnect for the orders up to {@code lastOrderId}. */
     void cancelOrders(long lastOrderId) {
         key.account()
@@ -50,8 +69,8 @@ final class Session {
                 .filter(held -> held.id <= lastOrderId)
                 .toList()) {
             if (hasSessionScope) {
-                order.isInvalidatedBySession |= order.sessionId == id;
-            } else if (!order.isVoided && (order.triggerKind == TriggerKind.NONE || !sparesStops)) {
+                order.isInvalidatedBySession |= coversOrder(order);
+            } else if (!order.isVoided && coversOrder(order)) {
                 order.account
                         .getPosition(order.market)
                         .sparedOrderIds

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -163,7 +162,19 @@ class CancelOnDisconnectTest {
 
     @Test
     void ordersStayWhileTheGatewayOnlyPauses() {
-        assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::pause, 2_000));
+        assertFillCount(1, simulation -> {
+            detachMaker(simulation);
+            Runnable resume = getMakerGateway(simulation).pause();
+            simulation.runForMs(2_000);
+            resume.run();
+            simulation.runForMs(50);
+            sendTakerOrder(simulation);
+        });
+    }
+
+    @Test
+    void ordersTradeWithinTheGracePeriodOfASilence() {
+        assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::pause, 600));
     }
 
     @Test
@@ -184,11 +195,11 @@ class CancelOnDisconnectTest {
         });
     }
 
-    /** To the operators this looks like the pause above. */
-    @Test
-    @ExpectedFailure(bug = "x6-silent-gateway", message = "the taker's fills against the maker's bid")
-    void ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower() {
-        assertFillCount(0, simulation -> sellAfterGatewayFault(simulation, GatewayServer::cutPower, 2_000));
+    /** The lease expires after 5 s. */
+    @ParameterizedTest(name = "delayMs={0}")
+    @ValueSource(ints = {860, 2_000, 4_900, 5_300})
+    void ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower(int delayMs) {
+        assertFillCount(0, simulation -> sellAfterGatewayFault(simulation, GatewayServer::cutPower, delayMs));
     }
 
     /** Before rules version 4, the grace period starts only when the lease expires. */
@@ -201,7 +212,6 @@ class CancelOnDisconnectTest {
                 simulation -> sellAfterGatewayFault(simulation, GatewayServer::kill, delayMs));
     }
 
-    /** To the operators a power loss looks like a pause, so the grace period starts when the lease expires. */
     @Test
     void ordersAreCancelledAGracePeriodAfterTheLeaseOfAGatewayWithoutPowerExpires() {
         assertFillCount(0, simulation -> sellAfterGatewayFault(simulation, GatewayServer::cutPower, 5_860));

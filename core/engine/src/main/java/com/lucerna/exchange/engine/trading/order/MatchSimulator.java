@@ -191,7 +191,7 @@ final class MatchSimulator {
             // The matcher removes this quote without a step, so it never needs more steps than the dry run.
             return null;
         }
-        if (RiskChecks.isMakerRestricted(state, maker)) {
+        if (Matcher.findRestriction(state, maker) != null) {
             return null;
         }
         int makerLots = Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);

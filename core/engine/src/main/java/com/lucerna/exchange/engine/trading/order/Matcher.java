@@ -121,6 +121,14 @@ public final class Matcher {
                         0);
     }
 
+    /** Returns the reason for which a maker order is removed instead of trading, or null. */
+    static @Nullable OrderReason findRestriction(ExchangeState state, long maker) {
+        if (RiskChecks.isMakerRestricted(state, maker)) {
+            return OrderReason.RISK_CONTROL;
+        }
+        return state.sessions.silent.coversOrder(state, maker) ? OrderReason.DISCONNECT : null;
+    }
+
     /** Returns how many lots a maker order can trade if its position has {@code positionLots}. */
     static int getTradableLots(long maker, int positionLots) {
         int remainingLots = OrderRecord.getRemainingLots(maker);
@@ -134,8 +142,9 @@ public final class Matcher {
      * order and returns false.
      */
     public boolean prepareTrade(Trade terms, long maker, Market market, int takerLots, long minMakerFee) {
-        if (RiskChecks.isMakerRestricted(state, maker)) {
-            remover.removeOrder(maker, market, OrderReason.RISK_CONTROL);
+        OrderReason restriction = findRestriction(state, maker);
+        if (restriction != null) {
+            remover.removeOrder(maker, market, restriction);
             return false;
         }
         long position = openOrders.getPosition(maker);

@@ -1,0 +1,41 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputEncoder;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** The gateways whose shards are all silent, and hold at least one lease. Their clients may be gone, so each batch names them. */
+final class SilentGateways {
+    private final SilentGatewaysInputEncoder encoder = new SilentGatewaysInputEncoder();
+    private final BitSet gatewayIndexes = new BitSet();
+    private long minSilenceMs;
+
+    void updateGateways(Shard[] shards) {
+        gatewayIndexes.clear();
+        for (Shard shard : shards) {
+            if (!shard.lease.isExpired()) {
+                gatewayIndexes.set(shard.getGatewayIndex());
+            }
+        }
+        for (Shard shard : shards) {
+            if (shard.lease.getSilenceMs() == 0) {
+                gatewayIndexes.clear(shard.getGatewayIndex());
+            }
+        }
+        minSilenceMs = Integer.MAX_VALUE;
+        for (Shard shard : shards) {
+            if (gatewayIndexes.get(shard.getGatewayIndex())) {
+                minSilenceMs = Math.min(minSilenceMs, shard.lease.getSilenceMs());
+            }
+        }
+    }
+
+    void encodeInput(MessageListWriter inputs) {
+        if (!gatewayIndexes.isEmpty()) {
+            byte[] mask = Arrays.copyOf(gatewayIndexes.toByteArray(), SilentGatewaysInputEncoder.gatewayMaskLength());
+            inputs.end(
+                    inputs.begin(encoder).putGatewayMask(mask, 0, mask.length).durationMs((int) minSilenceMs));
+        }
+    }
+}
