@@ -1,6 +1,6 @@
 # x6-silent-gateway: cancel-on-disconnect fires up to 5 s late after a gateway's death
 
-State: open. It is fixed for a gateway whose process ends while the cluster serves, and for a client that logs in late.
+State: fixed. This file covers a gateway whose process ends, and a client that logs in late. [A later fix](r6-k12-silent-gateway-lets-orders-trade.md) covers a silent one.
 
 A model reviewer found that two pages of the manual disagreed. The promise was first weakened to match the code.
 
@@ -9,7 +9,7 @@ A model reviewer found that two pages of the manual disagreed. The promise was f
 **Fix.** If the link of a shard that was answering closes, and the shard does not reconnect within 750 ms, the leader logs a `TimedShardLostInput`. That time counts toward the grace period, so
 the orders are cancelled 750 to 850 ms after the close. Only time in which the leader takes orders counts, because no client can log in otherwise.
 
-**What remains, and why.** A gateway that loses power sends nothing, like one that is paused or cut off while its clients' connections last. The manual promises to cancel after 750 ms in the first case
+**What remained, and why.** A gateway that loses power sends nothing, like one that is paused or cut off while its clients' connections last. The manual promises to cancel after 750 ms in the first case
 and not to cancel in the others, and the operators see the same in both. So no timeout keeps both promises. One of 750 ms would end every session of a gateway at each longer pause, before the SDK,
 which waits 2 s for a silent gateway, can move. A gateway that ends while the operators are paused or down looks like one that is slow to reconnect. `shard_timeout_ms` sets the limit, and a dead-man switch does not
 depend on any gateway.
@@ -23,5 +23,4 @@ filled 1.1 s after the signal in 1 of 3 kills; a slower exit would explain that.
 cannot reconnect for 750 ms, loses its sessions. The first version also caught a gateway that closed its links itself: [third-gateway-04](third-gateway-04-running-gateway-counts-as-stopped.md).
 
 **Tests.** `CancelOnDisconnectTest`, `ShardLeaseTest` and `TimerScenarioTest.timeSinceTheExitOfAShardCountsTowardTheGracePeriod`.
-`loginElsewhereKeepsTheOrdersOnlyAfterABriefAbsence` failed without the report. `ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower` is the expected failure, and
-`ordersAreCancelledAGracePeriodAfterTheLeaseOfAGatewayWithoutPowerExpires` checks the documented bound.
+`loginElsewhereKeepsTheOrdersOnlyAfterABriefAbsence` failed without the report. 
