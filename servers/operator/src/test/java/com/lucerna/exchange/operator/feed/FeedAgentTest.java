@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.execution.FeedQueries;
@@ -177,6 +178,18 @@ class FeedAgentTest {
     /** It shares the trading connection, where a long replay would delay every result and heartbeat. */
     @Test
     void answersALongReplayOfAnAccountWithAGap() {
+        assertThat(requestFirstAccountPage().hasGap).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb23-long-replay", message = "the gap in a held account stream")
+    void replaysEveryHeldEventOfAnAccount() {
+        assertThat(requestFirstAccountPage().hasGap)
+                .as("the gap in a held account stream")
+                .isFalse();
+    }
+
+    private Subscriber requestFirstAccountPage() {
         route = OutputRecord.ROUTE_ACCOUNT;
         releaseSlots(10, RECORD_COUNT);
         publishAllSlots();
@@ -190,7 +203,7 @@ class FeedAgentTest {
         agent.doWork();
         gateway.poll();
 
-        assertThat(subscriber.hasGap).isTrue();
+        return subscriber;
     }
 
     @Test
