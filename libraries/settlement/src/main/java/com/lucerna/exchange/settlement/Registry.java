@@ -96,7 +96,7 @@ public interface Registry {
     /** Returns how many of the first {@code entryCount} entries a snapshot among them has replaced. Over HTTP it needs an operator's certificate. */
     long getJournalBase(long entryCount);
 
-    /** Appends the lost entries in {@code pages} that continue the journal, and returns its number of entries. */
+    /** Appends the lost entries in {@code pages} that continue the journal, and returns the count of entries after which it needs pages. It can need the pages of a snapshot twice. */
     long restoreJournal(List<JournalPage> pages);
 
     /** Adds to the record of API keys. Over HTTP it needs an operator's certificate. */

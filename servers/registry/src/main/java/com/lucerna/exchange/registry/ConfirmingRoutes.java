@@ -49,7 +49,7 @@ final class ConfirmingRoutes implements Routes {
         this.registry = registry;
         this.confirmation = confirmation;
         this.quorum = quorum;
-        histories = new OperatorHistories(quorum);
+        histories = new OperatorHistories(quorum, confirmation);
         branches = new AbandonedBranches(registry, confirmation);
         routes = new RegistryRoutes(registry);
     }

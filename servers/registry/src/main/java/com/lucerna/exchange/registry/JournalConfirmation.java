@@ -63,6 +63,7 @@ final class JournalConfirmation {
     private final Set<PeerIdentity> clusterPollers = new HashSet<>();
 
     private final Map<Integer, Long> depositCursorsByGeneration = new HashMap<>();
+    private long historyId;
     private boolean isMigrated;
     private volatile Stage stage = Stage.UNCONFIRMED;
 
@@ -85,6 +86,11 @@ final class JournalConfirmation {
     /** Records that the journal was imported from a release that issued no receipts, so that none can be required. */
     synchronized void markMigrated() {
         isMigrated = true;
+    }
+
+    /** Records the id that an operator states, which is 0 before the first restore. */
+    synchronized void addHistoryId(long statedId) {
+        historyId = Math.max(historyId, statedId);
     }
 
     synchronized void addReceiptRequest(PeerIdentity operator) {
@@ -113,11 +119,7 @@ final class JournalConfirmation {
 
     /** Gives up the receipt of one of {@link #listAwaitedOperators}. The next leader needs a new declaration, because its journal may be older. */
     synchronized void declareLost(String operatorName) {
-        List<String> awaitedNames = listAwaitedOperators();
-        if (awaitedNames.contains(operatorName)) {
-            if (awaitedNames.size() == 1) {
-                registry.voidLaterReceipts();
-            }
+        if (listAwaitedOperators().contains(operatorName)) {
             lostNames.add(operatorName);
             LOGGER.warn("the administrator has given up the receipt of {}", operatorName);
         } else if (!lostNames.contains(operatorName)) {
@@ -207,6 +209,12 @@ final class JournalConfirmation {
         ClusterHistory history = registry.readClusters();
         for (ClusterDescription cluster : List.of(history.getConfirmedCluster(), findActiveCluster(history))) {
             if (stage != Stage.COMPLETE && hasEnoughWitnesses(cluster)) {
+                if (stage == Stage.UNCONFIRMED
+                        && !hasMajorityOfWitnesses(cluster)
+                        && (historyId != 0 || !lostNames.isEmpty())) {
+                    // The journal may be old, and a backup or an absent operator may later return what it has lost.
+                    registry.voidLaterReceipts(historyId);
+                }
                 stage = Stage.RECEIPTS_MATCH;
                 if (depositCursorsByGeneration.containsKey(cluster.generation())
                         && describeLostDeposits().isEmpty()) {
@@ -227,9 +235,11 @@ final class JournalConfirmation {
 
     /** Once every member has answered or is declared lost, no further receipt exists, as after a restore. */
     private boolean hasEnoughWitnesses(ClusterDescription cluster) {
-        List<PeerIdentity> members = listMembers(cluster);
-        return members.stream().filter(witnesses::contains).count() >= cluster.getMajorityCount()
-                || members.stream().noneMatch(this::isAwaited);
+        return hasMajorityOfWitnesses(cluster) || listMembers(cluster).stream().noneMatch(this::isAwaited);
+    }
+
+    private boolean hasMajorityOfWitnesses(ClusterDescription cluster) {
+        return listMembers(cluster).stream().filter(witnesses::contains).count() >= cluster.getMajorityCount();
     }
 
     private boolean isAwaited(PeerIdentity operator) {

@@ -66,7 +66,7 @@ record LossAcceptance(
             new OwnerTable(tables)
                     .skipIds(Math.max(0, lost.entryCount() - original.entryCount())
                             + (isCounted ? 0 : ESTIMATED_LOST_OWNER_COUNT));
-            receipts.acceptLoss(lost);
+            receipts.acceptLoss(lost.lossCount());
             return true;
         });
         List<String> report = new ArrayList<>();

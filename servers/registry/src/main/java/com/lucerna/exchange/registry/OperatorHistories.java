@@ -14,17 +14,21 @@ final class OperatorHistories {
     private static final String PARAMETER_PREFIX = "historyId=";
 
     private final ReceiptQuorum quorum;
+    private final JournalConfirmation confirmation;
     private final Set<PeerIdentity> operatorsWithHistoryId = ConcurrentHashMap.newKeySet();
     private final Set<Integer> restoredGenerations = ConcurrentHashMap.newKeySet();
 
-    OperatorHistories(ReceiptQuorum quorum) {
+    OperatorHistories(ReceiptQuorum quorum, JournalConfirmation confirmation) {
+        this.confirmation = confirmation;
         this.quorum = quorum;
     }
 
     void addReceiptRequest(PeerIdentity operator, URI uri) {
         String query = uri.getRawQuery();
         if (query != null && query.startsWith(PARAMETER_PREFIX)) {
-            if (RegistryRoutes.parseLong("historyId", query.substring(PARAMETER_PREFIX.length())) != 0) {
+            long historyId = RegistryRoutes.parseLong("historyId", query.substring(PARAMETER_PREFIX.length()));
+            confirmation.addHistoryId(historyId);
+            if (historyId != 0) {
                 restoredGenerations.add(operator.generation());
             }
             operatorsWithHistoryId.add(operator);

@@ -51,9 +51,9 @@ final class Receipts {
         return lostReceipt.entryCount() > 0;
     }
 
-    /** Voids {@code receipt} and all that were issued before it. */
-    void acceptLoss(JournalReceipt receipt) {
-        tables.putRow("accepted_losses", Math.max(receipt.lossCount(), getLossCount()) + 1);
+    /** Voids all earlier receipts, and those of lost entries with up to {@code lossCount} losses. */
+    void acceptLoss(long lossCount) {
+        tables.putRow("accepted_losses", Math.max(lossCount, getLossCount()) + 1);
     }
 
     /** Voids only {@code receipt}, whose last entries nobody was shown. */

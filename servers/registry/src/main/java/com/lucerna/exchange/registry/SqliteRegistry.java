@@ -196,9 +196,10 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         loggedDeposits.addOwners(page);
     }
 
-    /** Voids every receipt for entries that the journal lacks, as {@link #acceptLoss} does. */
-    void voidLaterReceipts() {
-        runInTransaction(() -> receipts.acceptLoss(JournalReceipt.NONE));
+    /** Voids every receipt for entries that the journal lacks, as {@link #acceptLoss} does. The lost entries may have accepted losses
+     * too, but none of {@code historyId}, so the count rises to at least that. */
+    void voidLaterReceipts(long historyId) {
+        runInTransaction(() -> receipts.acceptLoss(historyId - 1));
     }
 
     public JournalCompaction createCompaction(JournalCompaction.Thresholds thresholds) {
@@ -262,7 +263,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     long restoreJournal(List<JournalPage> pages, boolean isConfirmed) {
         checkCaughtUp();
         if (lacksFirstEntries() || findLostReceipt().isPresent()) {
-            tables.restoreEntries(
+            return tables.restoreEntries(
                     decodeEntries(pages),
                     isConfirmed ? Long.MAX_VALUE : tables.computeReadOnly(receipts::getLossCount));
         }

@@ -128,8 +128,25 @@ class JournalConfirmationTest {
 
         sendRequest(administrator, "POST", "lostoperators", lost);
 
-        assertThat(presentReceipt(1, 1, JournalReceipt.NONE).lossCount()).isEqualTo(1);
+        assertThat(presentReceipt(1, 1, presentReceipt(1, 1, JournalReceipt.NONE))
+                        .lossCount())
+                .isEqualTo(1);
         assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    /** The lost entries have accepted two losses of their own, and a backup may still hold them. */
+    @Test
+    void confirmationWithoutAMajorityOfReceiptsVoidsThoseOfTheLostEntries() {
+        registry.voidLaterReceipts(0);
+        registry.voidLaterReceipts(0);
+        JournalReceipt lostReceipt = registry.renewReceipt(receipt);
+        restartAt(receipt);
+
+        for (int id = 0; id < 3; id++) {
+            sendRequest(createOperator(1, id), "POST", "receipts?historyId=1000", JournalReceipt.NONE);
+        }
+
+        assertThat(registry.renewReceipt(lostReceipt).lossCount()).isEqualTo(1000);
     }
 
     /** Operator 2 has the receipt that covers the first payment, and is down. */

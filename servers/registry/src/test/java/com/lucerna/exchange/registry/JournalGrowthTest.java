@@ -177,13 +177,20 @@ class JournalGrowthTest {
             finishCompaction(original.createCompaction(THRESHOLDS));
             JournalReceipt receipt = original.renewReceipt(JournalReceipt.NONE);
             List<JournalPage> pages = readPages(original);
-            continued.voidLaterReceipts();
+            continued.voidLaterReceipts(0);
             for (SqliteRegistry registry : List.of(old, continued)) {
                 assertThatThrownBy(() -> registry.renewReceipt(receipt)).hasMessageContaining("lacks confirmed");
             }
 
             assertThat(continued.restoreJournal(pages)).isEqualTo(2);
             assertThat(old.restoreJournal(pages, /* isConfirmed= */ true)).isEqualTo(1);
+            for (JournalPage page : pages.subList(0, pages.size() - 1)) {
+                assertThat(old.restoreJournal(List.of(page))).isEqualTo(page.entryCount());
+                assertThat(old.getEntryCount())
+                        .as("the journal before the end of the first upload")
+                        .isEqualTo(1);
+            }
+            assertThat(old.restoreJournal(List.of(pages.getLast()))).isEqualTo(1);
             for (JournalPage page : pages) {
                 assertThatThrownBy(old::getStatus).hasMessageContaining("lacks confirmed");
                 assertThat(old.restoreJournal(List.of(page))).isEqualTo(page.entryCount());

@@ -58,7 +58,10 @@ final class RegistryComparison {
                     .findFirst()
                     .ifPresent(name -> {
                         try (HttpRegistry client = HttpRegistry.createClient(deployment, name)) {
-                            tryPresentReceipt(client, directory);
+                            // The first upload of a snapshot only shows that it is complete.
+                            if (!tryPresentReceipt(client, directory)) {
+                                tryPresentReceipt(client, directory);
+                            }
                         }
                     });
         }

@@ -31,6 +31,7 @@ public final class JournaledTables implements AutoCloseable {
 
     private final Journal journal;
     private final Database database;
+    private final ReturnedSnapshots returnedSnapshots = new ReturnedSnapshots();
     private final List<TableRow> pendingRows = new ArrayList<>();
     private final AppliedEntries appliedEntries;
     private final Map<String, Long> lastChangesByTable = new HashMap<>();
@@ -119,19 +120,21 @@ public final class JournaledTables implements AutoCloseable {
 
     /**
      * Appends those of the consecutive {@code entries} that continue the journal. If all are beyond its end, they replace it from the
-     * start of a snapshot with at least {@code minLossCount} accepted losses.
+     * start of a snapshot with at least {@code minLossCount} accepted losses, once that is {@link ReturnedSnapshots known to be complete}. Returns the count of entries after which the upload continues.
      */
-    public void restoreEntries(List<JournalEntry> entries, long minLossCount) {
+    public long restoreEntries(List<JournalEntry> entries, long minLossCount) {
         synchronized (writeLock) {
             List<JournalEntry> missingEntries = new ArrayList<>();
-            JournalHead head = entries.stream()
-                    .filter(_ -> entries.getFirst().isBeyond(appliedHead))
-                    .filter(entry -> SnapshotMarker.findMarker(entry)
-                            .filter(marker -> !marker.isEnd() && marker.lossCount() >= minLossCount)
-                            .isPresent())
-                    .map(JournalEntry::previousHead)
-                    .findFirst()
-                    .orElse(appliedHead);
+            JournalHead head = appliedHead;
+            if (!entries.isEmpty() && entries.getFirst().isBeyond(head)) {
+                Optional<JournalHead> checkedHead = returnedSnapshots.addEntries(entries, minLossCount);
+                if (checkedHead.isPresent()) {
+                    return checkedHead.get().entryCount();
+                }
+                head = ReturnedSnapshots.findBase(entries, minLossCount)
+                        .filter(returnedSnapshots::isComplete)
+                        .orElse(head);
+            }
             for (JournalEntry entry : entries) {
                 if (entry.previousHead().equals(head)) {
                     missingEntries.add(entry);
@@ -142,6 +145,7 @@ public final class JournaledTables implements AutoCloseable {
                 commitEntries(missingEntries);
                 LOGGER.warn("restored lost entries up to entryCount={}", head.entryCount());
             }
+            return getEntryCount();
         }
     }
 
