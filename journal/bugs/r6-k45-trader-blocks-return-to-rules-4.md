@@ -8,4 +8,7 @@ It was a [chosen cost](../return-to-earlier-rules.md), which a review by a model
 
 **What a fix needs.** No fix was built. An administrator's command must clear this state, tell the traders, and forbid new state until the handoff.
 
+**Why the state cannot just be dropped.** Version 4 has one balance for each account. A return can merge an isolated position into it, which puts the cross cash at a risk that the trader excluded, or close the position by force.
+Dropping a leverage, a protection or a stop's terms likewise removes a limit without notice. The expected failure asks for that of a leverage, so it should change with the command. Until then the handoff aborts and loses nothing.
+
 **Test.** `OpenRuleBugScenarioTest.leverageSettingOfATraderAllowsAReturnToRulesVersion4`, an expected failure.

@@ -116,8 +116,9 @@ public final class HandoffCoordinator implements EpochEnder {
         }
         // COMMIT waits until SEAL is hashed, so this check also sees the final state.
         if (state.getPlan().rulesVersion() < hasher.getEngineStatus().getMinRulesVersion()) {
-            return appendAbort("the markets, accounts, keys, sessions or orders exceed the limits of rulesVersion="
-                    + state.getPlan().rulesVersion());
+            return appendAbort(
+                    "the markets, accounts, keys, sessions, orders or insurance cap exceed the limits of rulesVersion="
+                            + state.getPlan().rulesVersion());
         }
         if (state.getPlan().adoptsState() && standbys.getArchivePin().isRegistrationOverdue(nowNs)) {
             return appendAbort(
