@@ -166,9 +166,8 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
     @ParameterizedTest
     @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
     void depositOfTheDebtorReturnsTheDraw(int rulesVersion) {
-        executor.setRulesVersion(RulesVersion.V5);
-        bankruptInHaltedMarket();
         executor.setRulesVersion(rulesVersion);
+        bankruptInHaltedMarket();
         checkDraws(1_000, 0, 0);
         driver.depositCash(A, convertToCash(1_200));
 

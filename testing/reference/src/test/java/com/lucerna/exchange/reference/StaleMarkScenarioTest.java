@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -203,6 +204,71 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
 
         assertThat(getCash(A)).isZero();
         assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
+    }
+
+    /** A is long in both markets, and loses its position in market 1 before the deficit of 2,000 is certain. */
+    @ParameterizedTest
+    @CsvSource({"1000, 104", "2000, 100"})
+    void provisionalDeficitIsChargedToTheMarketOfTheGap(int fundCash, int resumedPrice) {
+        driver.depositCash(FUND, convertToCash(fundCash));
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, A, D, 30, 100);
+        executeTrade(2, C, D, 100, 100);
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 60);
+        resumeMarket(resumedPrice);
+
+        assertThat(getCash(A)).isZero();
+        assertThat(getCash(FUND)).isEqualTo(convertToCash(fundCash / 2.0));
+        assertThat(driver.queryAccount(C).equity()).isEqualTo(convertToCash(AMPLE_CASH + 100.0 * (resumedPrice - 100)));
+        assertThat(driver.queryMarket(2).insuranceDrawn()).isZero();
+    }
+
+    @Test
+    void deficitThatNeverExistedLeavesNoDraw() {
+        driver.depositCash(FUND, convertToCash(5_000));
+        openHedge();
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 70);
+        resumeMarket(70);
+
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isZero();
+        assertThat(driver.queryAccount(FUND).withdrawable()).isEqualTo(convertToCash(5_000));
+    }
+
+    /** B and C gain 2,000 each, of which B's halted position makes 1,000 provisional. */
+    @Test
+    void stalePositionOfAWinnerDefersOnlyItsOwnPartOfTheHaircut() {
+        executeTrade(1, A, B, 50, 100);
+        executeTrade(1, A, C, 50, 100);
+        executeTrade(2, B, D, 10, 100);
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 60);
+        moveMark(1, 61);
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1_500));
+        assertThat(getCash(C)).isEqualTo(convertToCash(AMPLE_CASH + 1_000));
+
+        resumeMarket(100);
+        assertThat(getCash(A)).isZero();
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1_200));
+    }
+
+    /** A and B have one owner, and opposite hedges. */
+    @Test
+    @ExpectedFailure(bug = "r6-rules2-03-halt-gives-deficit-without-gap", message = "equity of both accounts")
+    void ownerOfOppositeHedgesGainsNothingDuringAHalt() {
+        driver.depositCash(FUND, convertToCash(4_000));
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, B, A, 100, 100);
+        makeMarkStale(Cause.HALT);
+        for (int price = 99; price >= 60; price--) {
+            moveMark(1, price);
+        }
+        resumeMarket(100);
+
+        assertThat(driver.queryAccount(A).equity() + driver.queryAccount(B).equity())
+                .as("equity of both accounts")
+                .isEqualTo(convertToCash(AMPLE_CASH + 2_000));
     }
 
     @Test

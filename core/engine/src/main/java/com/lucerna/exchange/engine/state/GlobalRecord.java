@@ -106,7 +106,7 @@ public final class GlobalRecord {
     /** The holder whose deferred stop was retried last. */
     public static final Field.Int32 RETRY_CURSOR = LAYOUT.addInt32("retryCursor");
 
-    /** The part of {@link #SCAN_DEFICIT} that {@link StaleMarks} can explain, and that is therefore no claim. */
+    /** The part of {@link #SCAN_DEFICIT} that {@link StaleMarks} can explain, and that nobody pays yet. */
     public static final Field.Int64 SCAN_PROVISIONAL_DEFICIT = LAYOUT.addInt64("scanProvisionalDeficit");
     /** That part of {@link #DEFICIT}. */
     public static final Field.Int64 PROVISIONAL_DEFICIT = LAYOUT.addInt64("provisionalDeficit");
@@ -114,6 +114,9 @@ public final class GlobalRecord {
     public static final Field.Int64 PROVISIONAL_GAIN = LAYOUT.addInt64("provisionalGain");
     /** 2 if the present scanning phase has deferred a liquidation, 1 if the last completed one did, and else 0. */
     public static final Field.Uint8 DEFERRAL_STAGE = LAYOUT.addUint8("deferralStage");
+
+    /** The part of the shortfall that the last haircut left to the provisional gains. */
+    public static final Field.Int64 DEFERRED_SHORTFALL = LAYOUT.addInt64("deferredShortfall");
 
     /** Which gains the present haircut takes. 0 is the first choice. */
     public static final Field.Uint8 HAIRCUT_SOURCE = LAYOUT.addUint8("haircutSource");
@@ -136,6 +139,7 @@ public final class GlobalRecord {
                     PROVISIONAL_DEFICIT,
                     PROVISIONAL_GAIN,
                     DEFERRAL_STAGE,
+                    DEFERRED_SHORTFALL,
                     HAIRCUT_SOURCE)
             .introduceFields(RulesVersion.V5, HAS_STOP_TERMS, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(

@@ -23,6 +23,9 @@ final class Haircut {
     private long gainTotal;
     private long provisionalGain;
 
+    /** What the last haircut left to the provisional gains. */
+    long deferredShortfall;
+
     Haircut(ExchangeState state, Ledger ledger) {
         this.state = state;
         this.ledger = ledger;
@@ -32,6 +35,7 @@ final class Haircut {
         source = Source.GAP;
         gainTotal = 0;
         provisionalGain = 0;
+        deferredShortfall = Math.min(deferredShortfall, state.insurance.computeShortfall());
     }
 
     /** Measures or collects, and returns the cost beyond that of a visit. */
@@ -68,8 +72,28 @@ final class Haircut {
         return provisionalGain > Math.max(gainTotal, state.insurance.computeShortfall()) / 16;
     }
 
+    /** Returns whether the certain gains pay their share of a shortfall that has grown. */
+    boolean beginPartialCollecting() {
+        boolean collects = gainTotal > 0
+                && state.insurance.computeShortfall() > deferredShortfall
+                && state.steadyMs >= state.graceEndTimeMs;
+        gainTotal = collects ? Math.min(MAX_TOTAL, gainTotal + provisionalGain) : gainTotal;
+        return collects;
+    }
+
+    void endCollecting() {
+        deferredShortfall = provisionalGain > 0 ? state.insurance.computeShortfall() : deferredShortfall;
+    }
+
     /** Returns whether the measured gains or the exchange pay anything. */
     boolean beginCollecting() {
+        provisionalGain = 0;
+        boolean collects = claimPayers();
+        deferredShortfall = collects ? 0 : deferredShortfall;
+        return collects;
+    }
+
+    private boolean claimPayers() {
         if (gainTotal > 0 || getSource() == Source.GAP) {
             return gainTotal > 0;
         }
@@ -88,14 +112,16 @@ final class Haircut {
             return false;
         }
         source = source == Source.GAP ? Source.TRADES : Source.ALL;
-        provisionalGain = 0;
         return true;
     }
 
     private void collectShare(List<Account> accounts, long gain) {
         gainTotal = Math.max(gainTotal, gain);
         long share = Arithmetic.clampToRange(
-                Arithmetic.divideCeil(multiply(state.insurance.computeShortfall(), gain), gainTotal), 0, gain);
+                Arithmetic.divideCeil(
+                        multiply(Math.max(0, state.insurance.computeShortfall() - deferredShortfall), gain), gainTotal),
+                0,
+                gain);
         gainTotal -= gain;
         for (Account account : accounts) {
             long payment = Math.min(share, computeSourceGain(account));

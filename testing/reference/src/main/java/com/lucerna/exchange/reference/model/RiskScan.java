@@ -112,6 +112,7 @@ final class RiskScan {
         abandonHaircut();
         scanProvisionalDeficit = 0;
         haircut.clearMeasurement();
+        haircut.deferredShortfall = 0;
         state.insurance.returnToVersion5();
         state.solvency.clearDriftOffsets();
         state.solvency.provisionalDeficit = 0;
@@ -157,13 +158,16 @@ final class RiskScan {
             endScanning();
         } else if (phase == Phase.MEASURING) {
             if (haircut.awaitsMarks()) {
-                phase = Phase.IDLE;
+                phase = haircut.beginPartialCollecting() ? Phase.COLLECTING : Phase.IDLE;
             } else if (haircut.beginCollecting()) {
                 phase = Phase.COLLECTING;
             } else if (!haircut.selectNextSource()) {
                 phase = Phase.IDLE;
             }
         } else {
+            if (phase == Phase.COLLECTING) {
+                haircut.endCollecting();
+            }
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             scanLevel = state.scanLevels.beginScan();
             state.markets.values().forEach(market -> market.scanFunding = 0);
@@ -202,9 +206,7 @@ final class RiskScan {
         if (phase == Phase.IDLE && state.insurance.computeShortfall() > 0) {
             state.solvency.beginHold(false);
             phase = Phase.MEASURING;
-        } else if (phase == Phase.IDLE
-                && state.solvency.provisionalDeficit
-                        > Math.min(state.insurance.computeCap(), state.fund.cash - state.insurance.reserve)) {
+        } else if (phase == Phase.IDLE && state.insurance.computeUncoveredDeficit() > 0) {
             state.solvency.beginHold(false);
         } else if (phase == Phase.IDLE && !hasOutdatedOpenInterest()) {
             state.solvency.endHold();
@@ -321,9 +323,8 @@ final class RiskScan {
     private void countDeficit(Account account) {
         if (state.hasRules(RulesVersion.V3)) {
             scanDeficit = Math.min(MAX_TOTAL, Math.addExact(scanDeficit, Math.max(0, -account.computeEquity())));
-            long provisionalDeficit = Math.min(
-                    state.staleMarks.computeNotional(account),
-                    Math.max(0, -account.computeEquity() - state.insurance.getClaim(account)));
+            long provisionalDeficit =
+                    Math.clamp(-account.computeEquity(), 0, state.staleMarks.computeNotional(account));
             scanProvisionalDeficit = Math.min(MAX_TOTAL, Math.addExact(scanProvisionalDeficit, provisionalDeficit));
         }
     }

@@ -59,15 +59,15 @@ public final class InsuranceFund {
     }
 
     /** Returns the part of the last scan's deficits that the fund lacks or may not pay. */
-    public long getShortfall() {
-        long deficit = GlobalRecord.DEFICIT.get(global) - GlobalRecord.PROVISIONAL_DEFICIT.get(global);
+    public long getUncoveredDeficit() {
+        long deficit = GlobalRecord.DEFICIT.get(global);
         long unreservedClaims = Math.min(deficit, GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global)) - getReserve();
         return Math.max(0, Math.max(deficit - accounts.getCash(Limits.INSURANCE_ACCOUNT_ID), unreservedClaims));
     }
 
-    /** Returns whether the fund could pay the deficits that are no claims yet without a haircut. */
-    public boolean coversProvisionalDeficit() {
-        return GlobalRecord.PROVISIONAL_DEFICIT.get(global) <= Math.min(computeCap(), getFreeCash());
+    /** Returns the part of that which remains whatever the stale marks hide. */
+    public long getShortfall() {
+        return Math.max(0, getUncoveredDeficit() - GlobalRecord.PROVISIONAL_DEFICIT.get(global));
     }
 
     /** Sets the account's claim to its present deficit. It may replace the results of the margin calculator. */
@@ -77,20 +77,13 @@ public final class InsuranceFund {
         }
     }
 
-    /**
-     * Sets the account's claim to {@code max(0, deficit)}, but raises it only to the part that no stale mark can explain. It must
-     * precede a fill that closes a position of the account.
-     */
+    /** Sets the account's claim to {@code max(0, deficit)}. It must precede a fill that closes a position of the account. */
     public void setClaim(long account, long deficit) {
         long claimTotal = GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global);
         if ((deficit <= 0 && claimTotal == 0) || !state.getRules().capsInsuranceByMarket()) {
             return;
         }
-        long change = Math.max(0, deficit) - accounts.getInsuranceClaim(account);
-        if (change > 0) {
-            long minChange = change - StaleMarks.computeNotional(state, account);
-            change = Math.clamp(minChange, 0, MAX_TOTAL - claimTotal);
-        }
+        long change = Math.min(Math.max(0, deficit) - accounts.getInsuranceClaim(account), MAX_TOTAL - claimTotal);
         if (change == 0) {
             return;
         }
@@ -110,7 +103,8 @@ public final class InsuranceFund {
         if (maxAmount <= 0) {
             return 0;
         }
-        long payment = Math.min(maxAmount, Math.min(getReserve(), accounts.getInsuranceClaim(account)));
+        long certainClaim = accounts.getInsuranceClaim(account) - StaleMarks.computeNotional(state, account);
+        long payment = Math.clamp(certainClaim, 0, Math.min(maxAmount, getReserve()));
         addToClaim(account, -payment);
         addToReserve(-payment);
         return payment;
@@ -147,6 +141,7 @@ public final class InsuranceFund {
         long remainingAmount = Math.abs(change);
         long cap = computeCap();
         long drawSum = 0;
+        long remainder = 0;
         for (int marketId = 0; remainingWeight > 0; ) {
             marketId = AccountState.findNextPositionMarketId(account, marketId);
             Market market = state.markets.getMarket(marketId);
@@ -155,10 +150,35 @@ public final class InsuranceFund {
             remainingAmount -= part;
             remainingWeight -= weight;
             market.prepareWrite();
+            remainder += change > 0 ? 0 : Math.max(0, part - computeCharge(market));
             drawSum +=
                     change > 0 ? chargeMarket(market, part, cap, getFreeCash() - drawSum) : -refundMarket(market, part);
         }
+        if (state.getRules().defersStaleDecisions()) {
+            drawSum -= refundRemainder(account, remainder);
+        }
         return drawSum;
+    }
+
+    /** A stale mark's return ends a deficit that another market was charged for. Returns the part that lowers draws. */
+    private long refundRemainder(long account, long amount) {
+        long refundSum = 0;
+        long remainder = amount;
+        for (int marketId = 0;
+                remainder > 0
+                        && (marketId = AccountState.findNextPositionMarketId(account, marketId))
+                                != AccountState.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            long part = Math.min(remainder, computeCharge(market));
+            market.prepareWrite();
+            refundSum += refundMarket(market, part);
+            remainder -= part;
+        }
+        return refundSum;
+    }
+
+    private long computeCharge(Market market) {
+        return MarketRecord.INSURANCE_EXCESS.get(market.record) + getDrawnAmount(market);
     }
 
     /** Returns the part of {@code amount} that the market draws. */

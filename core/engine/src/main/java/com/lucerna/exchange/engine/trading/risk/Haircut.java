@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.MarginSettings;
+import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.ScanPhases;
 import com.lucerna.exchange.engine.state.StaleMarks;
@@ -16,7 +17,7 @@ import com.lucerna.exchange.protocol.Limits;
 
 /** Collects what the insurance fund does not cover from the held gains, in proportion. {@link RiskScan} walks the accounts. */
 final class Haircut {
-    /** A haircut waits for provisional gains above this fraction of both the other gains and the shortfall. */
+    /** A haircut leaves their share to provisional gains above this fraction of both the other gains and the shortfall. */
     private static final int PROVISIONAL_GAIN_DIVISOR = 16;
 
     private final ExchangeState state;
@@ -37,10 +38,9 @@ final class Haircut {
     void recordEquity(long account, long equity) {
         if (equity < 0 && state.getRules().appliesHaircuts()) {
             addSaturating(GlobalRecord.SCAN_DEFICIT, -equity);
-            long unclaimedDeficit = -equity - state.accounts.getInsuranceClaim(account);
             addSaturating(
                     GlobalRecord.SCAN_PROVISIONAL_DEFICIT,
-                    Math.clamp(unclaimedDeficit, 0, StaleMarks.computeNotional(state, account)));
+                    Math.min(-equity, StaleMarks.computeNotional(state, account)));
         }
     }
 
@@ -52,6 +52,8 @@ final class Haircut {
         GlobalRecord.GAIN_TOTAL.set(global, 0);
         GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
         GlobalRecord.HAIRCUT_SOURCE.set(global, PayableGains.GAP_GAINS);
+        GlobalRecord.DEFERRED_SHORTFALL.set(
+                global, Math.min(GlobalRecord.DEFERRED_SHORTFALL.get(global), getShortfall()));
         ledger.getInsuranceFund().clearCoveredExcess();
     }
 
@@ -72,19 +74,35 @@ final class Haircut {
     /** Returns the next phase. The exchange pays before the gains of other markets do. */
     int endMeasuring() {
         long gainTotal = GlobalRecord.GAIN_TOTAL.get(global);
-        if (GlobalRecord.PROVISIONAL_GAIN.get(global)
-                > Math.max(gainTotal, getShortfall()) / PROVISIONAL_GAIN_DIVISOR) {
-            return ScanPhases.IDLE;
+        long provisionalGain = GlobalRecord.PROVISIONAL_GAIN.get(global);
+        if (provisionalGain > Math.max(gainTotal, getShortfall()) / PROVISIONAL_GAIN_DIVISOR) {
+            if (gainTotal == 0 || getUndeferredShortfall() == 0 || OutageGrace.isActive(state)) {
+                return ScanPhases.IDLE;
+            }
+            // The certain gains pay their own share now, before they can be traded away.
+            addSaturating(GlobalRecord.GAIN_TOTAL, provisionalGain);
+            return ScanPhases.COLLECTING;
         }
+        GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
         if (gainTotal > 0 || (getSource() != PayableGains.GAP_GAINS && collectFromExchange())) {
+            GlobalRecord.DEFERRED_SHORTFALL.set(global, 0);
             return ScanPhases.COLLECTING;
         }
         if (getSource() == PayableGains.ALL_GAINS) {
             return ScanPhases.IDLE;
         }
         GlobalRecord.HAIRCUT_SOURCE.set(global, getSource() + 1);
-        GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
         return ScanPhases.MEASURING;
+    }
+
+    void endCollecting() {
+        if (GlobalRecord.PROVISIONAL_GAIN.get(global) > 0) {
+            GlobalRecord.DEFERRED_SHORTFALL.set(global, getShortfall());
+        }
+    }
+
+    private long getUndeferredShortfall() {
+        return Math.max(0, getShortfall() - GlobalRecord.DEFERRED_SHORTFALL.get(global));
     }
 
     /** Returns the cost beyond that of a visit. */
@@ -94,7 +112,7 @@ final class Haircut {
         }
         long gain = gains.certainGain;
         long total = Math.max(gain, GlobalRecord.GAIN_TOTAL.get(global));
-        long share = gain == 0 ? 0 : Math.min(gain, Arithmetic.multiplyDivideUp(getShortfall(), gain, total));
+        long share = gain == 0 ? 0 : Math.min(gain, Arithmetic.multiplyDivideUp(getUndeferredShortfall(), gain, total));
         GlobalRecord.GAIN_TOTAL.set(global, total - gain);
         for (int i = 0; share > 0; i++) {
             long payment = Math.min(share, gains.maxPayments[i]);

@@ -164,6 +164,10 @@ public final class RiskScan {
         int nextPhase = switch (phase) {
             case SCANNING -> endScanning();
             case MEASURING -> haircut.endMeasuring();
+            case COLLECTING -> {
+                haircut.endCollecting();
+                yield beginScanning();
+            }
             default -> beginScanning();
         };
         GlobalRecord.SCAN_PHASE.set(global, nextPhase);
@@ -212,7 +216,7 @@ public final class RiskScan {
             hold.holdForThisScan();
             return MEASURING;
         }
-        if (!ledger.getInsuranceFund().coversProvisionalDeficit()) {
+        if (ledger.getInsuranceFund().getUncoveredDeficit() > 0) {
             hold.holdForThisScan();
         } else if (!OutagePrices.hasOutdatedOpenInterest(state)) {
             // One hold spans all moves of an outage, so that an account's losses offset its gains.

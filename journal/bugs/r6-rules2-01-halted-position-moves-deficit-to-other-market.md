@@ -1,0 +1,13 @@
+# A halted position moves a gap's deficit to the halted market
+
+State: fixed. It was never released.
+
+A model tester showed it on real processes, in the first fix of [stale marks](r6-k04-stale-mark-liquidates-hedged-account.md). The halted market's winners and the whole fund paid for another market's gap, and that gap's winner paid nothing.
+
+**Cause.** A provisional deficit was no claim. When it became one, the account had lost its position in the gap's market, so the halted market was charged.
+
+**Fix.** Every deficit is a claim at once, and only its haircut and its payment wait. If the deficit ends with the stale mark, any of the account's markets takes the refund.
+
+**Cost.** A deficit that never existed keeps its draw for a window, if the account has left that market. Meanwhile its reserve can pay another market's claim beyond that market's cap.
+
+**Tests.** `StaleMarkScenarioTest.provisionalDeficitIsChargedToTheMarketOfTheGap` and `deficitThatNeverExistedLeavesNoDraw`.

@@ -1,0 +1,14 @@
+# A small halted position delays a winner's whole haircut
+
+State: fixed, except for the part of the gain that the stale position can have reversed. It was never released.
+
+A model tester showed it on real processes, in the first fix of [stale marks](r6-k04-stale-mark-liquidates-hedged-account.md). A halted position of 2,500 delayed the haircut of a gain of 30,000.
+The winner then lost that gain to an accomplice in the move of a third market, and the fund paid beyond its cap.
+
+**Cause.** Provisional gains above a sixteenth made the whole haircut wait.
+
+**Fix.** The certain gains pay their own share at once. Only the share of the provisional gains waits, so the fund's risk is in proportion to the stale position.
+
+**Cost.** All winners share the deferred part later, so those without a stale position can pay up to twice their share. Within a grace period the whole haircut still waits, which keeps the shares equal in an ordinary outage.
+
+**Test.** `StaleMarkScenarioTest.stalePositionOfAWinnerDefersOnlyItsOwnPartOfTheHaircut`.
