@@ -39,7 +39,7 @@ The table compares credits for N before a liquidation, on paper.
 | N * N / G | To use it, an account with full collateral must lose N, which takes a move x above N / G. So the deficit is below x * N, which the stale position could have caused itself. An even hedge survives a move of 50% |
 | That, only against opposite positions, and up to what the indexes have cost them | Chosen. An account that is long in both markets is liquidated at once, and steering the funding or the basis gains no credit |
 
-A haircut that only skipped provisional gains would move a large holder's share to the small winners. One that always waited would let one halted lot hold everybody's gains. So from a sixteenth on, the certain gains pay only their own share, and the rest waits.
+A haircut that only skipped provisional gains would move a large holder's share to the small winners. One that always waited would let one halted lot hold everybody's gains. So from a sixteenth on, each holder pays its share as far as its certain gain covers it, and the rest waits.
 
 ## Funding
 

@@ -7,8 +7,9 @@ The winner then lost that gain to an accomplice in the move of a third market, a
 
 **Cause.** Provisional gains above a sixteenth made the whole haircut wait.
 
-**Fix.** The certain gains pay their own share at once. Only the share of the provisional gains waits, so the fund's risk is in proportion to the stale position.
+**Fix.** Each holder pays its share at once, as far as its certain gain covers it. So what waits, and can still be moved away, is at most the stale notional.
+A first attempt deferred the provisional gain's proportional share, which still cost the fund 833 of the tester's 10,000.
 
 **Cost.** All winners share the deferred part later, so those without a stale position can pay up to twice their share. Within a grace period the whole haircut still waits, which keeps the shares equal in an ordinary outage.
 
-**Test.** `StaleMarkScenarioTest.stalePositionOfAWinnerDefersOnlyItsOwnPartOfTheHaircut`.
+**Test.** `StaleMarkScenarioTest.stalePositionOfAWinnerDefersOnlyWhatItsCertainGainLacks`.

@@ -236,21 +236,22 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(driver.queryAccount(FUND).withdrawable()).isEqualTo(convertToCash(5_000));
     }
 
-    /** B and C gain 2,000 each, of which B's halted position makes 1,000 provisional. */
-    @Test
-    void stalePositionOfAWinnerDefersOnlyItsOwnPartOfTheHaircut() {
+    /** B and C gain 2,000 each, and owe 1,000 each. B's halted position makes a part of its gain provisional. */
+    @ParameterizedTest
+    @CsvSource({"10, 1000, 1000", "15, 1500, 1200"})
+    void stalePositionOfAWinnerDefersOnlyWhatItsCertainGainLacks(int staleLots, double gainInHalt, double finalGain) {
         executeTrade(1, A, B, 50, 100);
         executeTrade(1, A, C, 50, 100);
-        executeTrade(2, B, D, 10, 100);
+        executeTrade(2, B, D, staleLots, 100);
         makeMarkStale(Cause.HALT);
         moveMark(1, 60);
         moveMark(1, 61);
-        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1_500));
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + gainInHalt));
         assertThat(getCash(C)).isEqualTo(convertToCash(AMPLE_CASH + 1_000));
 
         resumeMarket(100);
         assertThat(getCash(A)).isZero();
-        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1_200));
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + finalGain));
     }
 
     /** A and B have one owner, and opposite hedges. */

@@ -62,8 +62,8 @@ final class Haircut {
         if (isMeasuring) {
             provisionalGain = Math.min(MAX_TOTAL, provisionalGain + sourceGain - gain);
             gainTotal = Math.min(MAX_TOTAL, gainTotal + gain);
-        } else if (gain > 0) {
-            collectShare(accounts, gain);
+        } else {
+            collectShare(accounts, provisionalGain > 0 ? sourceGain : gain, gain);
         }
         return cost;
     }
@@ -115,7 +115,10 @@ final class Haircut {
         return true;
     }
 
-    private void collectShare(List<Account> accounts, long gain) {
+    private void collectShare(List<Account> accounts, long gain, long certainGain) {
+        if (gain == 0) {
+            return;
+        }
         gainTotal = Math.max(gainTotal, gain);
         long share = Arithmetic.clampToRange(
                 Arithmetic.divideCeil(
@@ -123,6 +126,8 @@ final class Haircut {
                 0,
                 gain);
         gainTotal -= gain;
+        deferredShortfall += Math.max(0, share - certainGain);
+        share = Math.min(share, certainGain);
         for (Account account : accounts) {
             long payment = Math.min(share, computeSourceGain(account));
             state.solvency.addGain(account, -payment);

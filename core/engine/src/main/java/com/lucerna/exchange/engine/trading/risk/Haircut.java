@@ -79,7 +79,7 @@ final class Haircut {
             if (gainTotal == 0 || getUndeferredShortfall() == 0 || OutageGrace.isActive(state)) {
                 return ScanPhases.IDLE;
             }
-            // The certain gains pay their own share now, before they can be traded away.
+            // Each holder pays what its certain gain covers of its share now, before it can trade that gain away.
             addSaturating(GlobalRecord.GAIN_TOTAL, provisionalGain);
             return ScanPhases.COLLECTING;
         }
@@ -110,10 +110,12 @@ final class Haircut {
         if (!evaluateGains(account)) {
             return 0;
         }
-        long gain = gains.certainGain;
+        long gain = gains.certainGain + (GlobalRecord.PROVISIONAL_GAIN.get(global) > 0 ? gains.provisionalGain : 0);
         long total = Math.max(gain, GlobalRecord.GAIN_TOTAL.get(global));
         long share = gain == 0 ? 0 : Math.min(gain, Arithmetic.multiplyDivideUp(getUndeferredShortfall(), gain, total));
         GlobalRecord.GAIN_TOTAL.set(global, total - gain);
+        GlobalRecord.DEFERRED_SHORTFALL.add(global, Math.max(0, share - gains.certainGain));
+        share = Math.min(share, gains.certainGain);
         for (int i = 0; share > 0; i++) {
             long payment = Math.min(share, gains.maxPayments[i]);
             if (payment > 0) {
