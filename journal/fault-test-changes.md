@@ -369,3 +369,12 @@ Nobody else has read these changes yet.
 | `upgradeCommitsBetweenDistantSites` waits after it separates the sites | The estimate of an open link's distance rises by 5 ms a second. It now also checks three distances, the gap and the refusals |
 | Two tests of gaps in `FeedTest` remove the events from every operator, and `FeedContinuityTest` counts the subscriptions of all | A gateway now asks them all |
 | `FullShardTest` expects `UNAVAILABLE` and no input for the largest owner's login | It had asserted the close that cancelled orders |
+
+## Stale marks under rules version 6
+
+| Change | Reason |
+| --- | --- |
+| If a frozen market leaves a deficit uncovered, `Collusion.checkDeficits` lets the colluders withdraw, opens that market, and then makes the same check | No haircut follows from a stale mark any more |
+| `ReportOrderPropertyTest` keeps its test of all balances for version 5. For version 6 it compares losses and bankruptcies, with empty books | Stops and liquidations no longer wait for other markets' reports, so their order in a book follows the reports. This is weaker |
+| Seven tests of `StopAfterOutageScenarioTest`, one of `OutagePriceScenarioTest` and two of `InsuranceCapScenarioTest` run their outage or halt under version 5 | They assert its pause or its haircut at a stale mark. `StaleMarkScenarioTest` has the new outcomes |
+| One test each of `GainHoldScenarioTest` and `InsuranceCapScenarioTest` has a case for each version | Under version 6 the haircut follows the opening of the halted market |
