@@ -18,8 +18,8 @@ import org.agrona.concurrent.EpochClock;
  */
 final class Recovery {
     /**
-     * A server that was declared lost may return with a history of further queries, which must lose against the new one. This many steps
-     * exceed their terms. The scaled clock exceeds those of an earlier declaration on the same disks, and stays exact in a double.
+     * A server that was declared lost may return with a history of further queries, which must lose against the new one. The clock
+     * times this factor exceeds their terms, gains a step in 16 s on those of an earlier declaration, and stays exact in a double.
      */
     private static final long DECLARED_LOSS_TERM_FACTOR = 1 << 10;
 
@@ -230,8 +230,7 @@ final class Recovery {
             // Earlier releases took this term from the clock, and their witnesses forgot it at a restart.
             long scale = hasDeclaredLoss() ? DECLARED_LOSS_TERM_FACTOR : 1;
             recoveryTerm = Math.max(
-                    Math.max(highestSeenTerm, state.getTerm()) + scale * RaftNode.QUERY_TERM_STEP,
-                    scale * epochClock.time());
+                    Math.max(highestSeenTerm, state.getTerm()) + RaftNode.QUERY_TERM_STEP, scale * epochClock.time());
             state.enterTerm(recoveryTerm, state.config.nodeId(), RaftRole.FOLLOWER);
             startRound(RecoveryState.QUERYING_PEERS, random.nextLong());
             return;

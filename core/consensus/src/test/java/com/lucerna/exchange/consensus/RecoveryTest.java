@@ -2,6 +2,7 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -222,8 +223,21 @@ class RecoveryTest {
 
     /** Otherwise the lost node's log would replace the new history on its return, or pass for it. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void declaredLossTakesATermAboveThoseOfTheAbandonedHistory(boolean hasEarlierDeclaration) {
+    @CsvSource({"0, 0", "1, 0", "3, 60000"})
+    void declaredLossTakesATermAboveThoseOfTheAbandonedHistory(int declarationCount, int delayMs) {
+        assertDeclarationOutranksAbandonedHistory(declarationCount, delayMs);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-cluster2-02-earlier-declaration-outranks-new-history",
+            message = "the term of the new history")
+    void declaredLossOutranksAHistoryWithManyRecentRecoveries() {
+        assertDeclarationOutranksAbandonedHistory(5, 0);
+    }
+
+    /** The abandoned history has three restarts, and then its declarations. The last rollback follows it after {@code delayMs}. */
+    private void assertDeclarationOutranksAbandonedHistory(int declarationCount, int delayMs) {
         cluster.waitUntilConverged();
         MemoryLog followerDisk = cluster.nodes[followerId].log.copyDurableState();
         MemoryLog laggingDisk = cluster.nodes[laggingId].log.copyDurableState();
@@ -232,11 +246,17 @@ class RecoveryTest {
             List.of(0, 1, 2).forEach(cluster::start);
             cluster.waitUntil(() -> cluster.findLeader() >= 0);
         }
-        long abandonedTerm = hasEarlierDeclaration
-                ? recoverFromOldDisks(followerDisk, laggingDisk)
-                : cluster.getRaft(cluster.findLeader()).getTerm();
+        long abandonedTerm = cluster.getRaft(cluster.findLeader()).getTerm();
+        for (int index = 0; index < declarationCount; index++) {
+            abandonedTerm = index == 0
+                    ? recoverFromOldDisks(followerDisk, laggingDisk)
+                    : recoverFromOldDisks(cluster.nodes[followerId].log.copyDurableState(), laggingDisk);
+        }
+        cluster.run(delayMs);
 
-        assertThat(recoverFromOldDisks(followerDisk, laggingDisk)).isGreaterThan(abandonedTerm + 100_000);
+        assertThat(recoverFromOldDisks(followerDisk, laggingDisk))
+                .as("the term of the new history")
+                .isGreaterThan(abandonedTerm + 100_000);
     }
 
     /** Returns the term of the recovery. */

@@ -6,12 +6,14 @@ import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.QuoteMessages;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +74,26 @@ final class SilentGatewayScenarioTest extends ScenarioSupport {
 
         assertThat(getPositionLots(B)).isZero();
         assertThat(describeBook()).isEqualTo("| 1@101 1@103");
+    }
+
+    @ParameterizedTest(name = "isReduceOnly={0}")
+    @CsvSource({"false, 2", "true, 1"})
+    void onlyAReducingStopFires(boolean isReduceOnly, long expectedLots) {
+        executeTrade(A, B, 2, 100);
+        placeOrder(C, Side.BUY, 1, 98);
+        placeOrder(C, Side.BUY, 1, 99);
+        placeOrder(A, Side.SELL, 1, 98, order -> {
+            order.isReduceOnly = isReduceOnly;
+            order.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+            order.triggerPriceTicks = convertToTicks(99.5);
+        });
+
+        driver.executeInputs(
+                Inputs.encodeSilentGateway(0, 750),
+                driver.encodeNextRequests(ORACLE, List.of(Commands.encodePriceReport(Map.of(1, convertToTicks(98))))));
+
+        assertThat(getPositionLots(A)).isEqualTo(expectedLots);
+        assertThat(driver.queryAccount(A).openOrderCount()).as("the ask alone").isEqualTo(1);
     }
 
     private void sendDuringSilence(int gatewayIndex, int durationMs, OrderRequest order) {

@@ -19,13 +19,16 @@ public final class SilentSessions {
         hasGateways = false;
     }
 
-    /** Returns whether the cancel-on-disconnect of such a session covers a resting order. */
+    /** Returns whether the cancel-on-disconnect of such a session covers an open order. A reducing stop goes on protecting its position. */
     public boolean coversOrder(ExchangeState state, long order) {
         if (!hasGateways) {
             return false;
         }
         int holderId = state.knownOrders.getHolderId(order);
         boolean isStop = state.stopSides.findSideOf(order) != NO_RECORD;
+        if (isStop && OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
+            return false;
+        }
         for (long session = state.sessions.findNextConnectedSession(holderId, 0);
                 session != NO_RECORD;
                 session = state.sessions.findNextConnectedSession(holderId, SessionRecord.SESSION_ID.get(session))) {

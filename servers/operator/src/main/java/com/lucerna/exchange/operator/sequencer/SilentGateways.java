@@ -9,9 +9,11 @@ import java.util.BitSet;
 final class SilentGateways {
     private final SilentGatewaysInputEncoder encoder = new SilentGatewaysInputEncoder();
     private final BitSet gatewayIndexes = new BitSet();
+    private Shard[] shards = {};
     private long minSilenceMs;
 
-    void updateGateways(Shard[] shards) {
+    void updateGateways(Shard[] currentShards) {
+        shards = currentShards;
         gatewayIndexes.clear();
         for (Shard shard : shards) {
             if (!shard.lease.isExpired()) {
@@ -19,7 +21,7 @@ final class SilentGateways {
             }
         }
         for (Shard shard : shards) {
-            if (shard.lease.getSilenceMs() == 0) {
+            if (shard.isHeard || shard.lease.getSilenceMs() == 0) {
                 gatewayIndexes.clear(shard.getGatewayIndex());
             }
         }
@@ -32,6 +34,10 @@ final class SilentGateways {
     }
 
     void encodeInput(MessageListWriter inputs) {
+        if (!gatewayIndexes.isEmpty()) {
+            // A shard may have sent the inputs of this batch since the last check of the leases.
+            updateGateways(shards);
+        }
         if (!gatewayIndexes.isEmpty()) {
             byte[] mask = Arrays.copyOf(gatewayIndexes.toByteArray(), SilentGatewaysInputEncoder.gatewayMaskLength());
             inputs.end(

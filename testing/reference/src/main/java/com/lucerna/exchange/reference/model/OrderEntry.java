@@ -634,6 +634,10 @@ final class OrderEntry {
             registry.removeOrder(order, lapseReason.get());
             return 0;
         }
+        if (state.sessions.stream().anyMatch(session -> session.suspendsOrder(state, order))) {
+            registry.removeOrder(order, OrderReason.DISCONNECT);
+            return 0;
+        }
         Market market = order.market;
         long lastTicks = order.followsLastPrice && order.computeFiringOvershoot(order.getFollowedTicks()) < 0
                 ? order.findFarthestPriceTicks()

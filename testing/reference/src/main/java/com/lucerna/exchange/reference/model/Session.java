@@ -56,6 +56,7 @@ final class Session {
                 && isConnected
                 && cancelsOnDisconnect
                 && key.account().equals(order.account.getHolder())
+                && (order.triggerKind == TriggerKind.NONE || !order.isReduceOnly)
                 && coversOrder(order);
     }
 

@@ -172,6 +172,23 @@ class CancelOnDisconnectTest {
         });
     }
 
+    /** The taker's order waits in its gateway, and is the first input after the pause. */
+    @ParameterizedTest(name = "pauseMs={0}")
+    @ValueSource(ints = {950, 957, 964, 971})
+    void firstOrderOfAResumedGatewayTradesWithItsMakers(int pauseMs) {
+        assertFillCount(1, simulation -> {
+            detachMaker(simulation);
+            Runnable resumeMakerGateway = getMakerGateway(simulation).pause();
+            Runnable resumeTakerGateway = simulation.gateways.getFirst().pause();
+            simulation.runForMs(pauseMs);
+            sendTakerOrder(simulation);
+            simulation.runForMs(1);
+            resumeMakerGateway.run();
+            simulation.runForMs(2);
+            resumeTakerGateway.run();
+        });
+    }
+
     @Test
     void ordersTradeWithinTheGracePeriodOfASilence() {
         assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::pause, 600));

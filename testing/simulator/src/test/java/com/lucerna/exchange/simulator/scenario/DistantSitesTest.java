@@ -2,10 +2,12 @@ package com.lucerna.exchange.simulator.scenario;
 
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
 import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -83,6 +85,34 @@ class DistantSitesTest {
                     .containsExactly(true, true);
             restoreSite.run();
             simulation.shutDownCluster(green);
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-cluster2-01-restarted-standby-awaits-excluded-gateway", message = "recovery of green")
+    void greenRestartsFromACheckpointThatPrecedesTheLossOfASite() {
+        assertPassesUntraced(Sites.extendShape(createShape(12_000, 16 << 20)), simulation -> {
+            simulation.waitUntilHealthy();
+            SimulatedCluster green = new Upgrade(simulation, 3).green;
+            green.getOperators().forEach(OperatorServer::start);
+            waitUntilReady(simulation, green.getOperators());
+            long readyEpoch =
+                    requireNonNull(Scripts.getLeader(simulation).createReport()).epoch();
+            simulation.waitUntil(
+                    "the next epoch",
+                    () -> Scripts.getLeader(simulation).matchesReport(report -> report.epoch() > readyEpoch));
+            simulation.runForMs(1_000);
+            simulation.gateways.getLast().cutPower();
+            green.getOperators().getLast().cutPower();
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            Runnable restart = green.getOperators().getFirst().cutPower();
+            simulation.runForMs(1_000);
+            restart.run();
+            simulation.runForMs(15_000);
+
+            assertThat(green.listReports().map(report -> report.hasRecovered()))
+                    .as("recovery of green")
+                    .containsExactly(true, true);
         });
     }
 

@@ -231,7 +231,7 @@ class LayoutCheckTest {
                 credentials,
                 metrics,
                 () -> true,
-                () -> "{\"service\": {}, \"awaitedServers\": [\"gateway-2\"], \"ready\": "
+                () -> "{\"service\": {}, \"isLeader\": false, \"awaitedServers\": [\"gateway-2\"], \"ready\": "
                         + !unreadyNames.contains(node.getName()) + "}"));
     }
 }

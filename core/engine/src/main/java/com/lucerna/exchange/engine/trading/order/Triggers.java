@@ -310,6 +310,10 @@ public final class Triggers {
             remover.removeVoidedOrExpired(order, market);
             return 0;
         }
+        if (state.sessions.silent.coversOrder(state, order)) {
+            remover.removeOrder(order, market, OrderReason.DISCONNECT);
+            return 0;
+        }
         long extension = state.knownOrders.getExtension(order);
         if (isPriceProtected(extension, market) || OutagePrices.defersOrder(state, order, market)) {
             deferOrder(order, market);
