@@ -63,7 +63,8 @@ class FeedTest {
         publishThrough(9);
         fixture.operators.forEach(operator -> operator.feedPort.oldestSequence = 5);
         TestClient client = subscribe(2);
-        fixture.advance(100);
+        // The gateway asks the two other operators first.
+        fixture.advance(6);
         publishThrough(10);
         assertThat(client.takeReceived()).containsExactly("MARKET GAP 10", "event 10");
     }

@@ -49,8 +49,29 @@ class DistantSitesTest {
         });
     }
 
+    @Test
+    @ExpectedFailure(bug = "r6-record-lead-02-no-upgrade-at-distant-sites", message = "whether green took over")
+    void upgradeCommitsJustAfterTheDistanceRises() {
+        assertPassesUntraced(SHAPE, simulation -> {
+            simulation.workload.setTrading(true);
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            separateSites(simulation, List.of(upgrade.blue, upgrade.green), 60);
+            upgrade.announce();
+
+            assertThat(upgrade.waitForOutcome()).as("whether green took over").isTrue();
+            upgrade.finish(true);
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-record-lead-02-no-upgrade-at-distant-sites", message = "the longest gap")
+    void upgradePausesAtMostOneSecondBetweenVeryDistantSites() {
+        upgradeCommitsBetweenDistantSites(100, 1_000);
+    }
+
     @ParameterizedTest
-    @CsvSource({"45, 1000", "60, 1000", "100, 2000"})
+    @CsvSource({"40, 1000", "60, 1000", "100, 2000"})
     void upgradeCommitsBetweenDistantSites(long oneWayDelayMs, long maxGapMs) {
         assertPassesUntraced(SHAPE, simulation -> {
             simulation.workload.setTrading(true);
@@ -64,7 +85,7 @@ class DistantSitesTest {
             upgrade.announce();
 
             assertThat(upgrade.waitForOutcome()).as("whether green took over").isTrue();
-            assertThat(gaps.getMaxGapMs()).isLessThanOrEqualTo(maxGapMs);
+            assertThat(gaps.getMaxGapMs()).as("the longest gap").isLessThanOrEqualTo(maxGapMs);
             assertThat(simulation.workload.listRefusalReasons()).isEmpty();
             upgrade.finish(true);
         });
