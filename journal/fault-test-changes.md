@@ -361,14 +361,14 @@ or the two exit codes in `FatalInputRunbookTest` that changed with the fix of `r
 
 ## Distant sites, pages and full shards
 
-Nobody else has read these changes yet.
+A model tester read these changes. It found the second weaker, and two changes that the table had omitted.
 
 | Change | Reason |
 | --- | --- |
 | The simulator's final check gives a feed 500 ms to reach a read's sequence number before it adds an event | It moved the end of a feed that was slower than a read. It still requires exactly that number |
-| `upgradeCommitsBetweenDistantSites` waits after it separates the sites | The estimate of an open link's distance rises by 5 ms a second. It now also checks three distances, the gap and the refusals |
-| Two tests of gaps in `FeedTest` remove the events from every operator, and `FeedContinuityTest` counts the subscriptions of all | A gateway now asks them all |
-| `FullShardTest` expects `UNAVAILABLE` and no input for the largest owner's login | It had asserted the close that cancelled orders |
+| `upgradeCommitsBetweenDistantSites` waits after it separates the sites | The estimate of an open link's distance rises by 5 ms a second. **Loosened**, and undone: the original is back as an expected failure, and so is a limit of 1 s at 200 ms |
+| Two tests of gaps in `FeedTest` remove the events from every operator, and `FeedContinuityTest` counts the subscriptions of all | A gateway now asks them all. One test waited 100 ms more for that, and now waits 6 ms more |
+| `FullShardTest` expects `UNAVAILABLE` and no input for the largest owner's login | It had asserted the close that cancelled orders. Its other tests now log in with a key that the shard does not know |
 
 ## Stale marks under rules version 6
 
