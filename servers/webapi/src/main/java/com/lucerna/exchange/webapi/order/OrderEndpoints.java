@@ -264,11 +264,18 @@ public final class OrderEndpoints {
                 .thenApply(market -> sparesStops
                         ? new Commands().cancelAllOrdersSparingStops(market.getId(), SideFilter.BOTH)
                         : new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
-                .thenCompose(command -> ticket.submitInOrder(() -> account.recentCancels.submitCancel(
-                        new CancelKey(parameters, 0, ""),
-                        () -> account.session.submit(command).getFirst())))
-                .thenApply(OrderResults::checkResult)
-                .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "All open orders are cancelled."));
+                .thenCompose(command -> account.recentCancels.submitCancelAll(
+                        "allOpenOrders",
+                        ticket,
+                        parameters,
+                        () -> account.recentCancels
+                                .submitCancel(
+                                        new CancelKey(parameters, 0, ""),
+                                        () -> account.session.submit(command).getFirst())
+                                .thenApply(OrderResults::checkResult)
+                                .thenApply(_ -> Json.createObject()
+                                        .put("code", 200)
+                                        .put("msg", "All open orders are cancelled."))));
     }
 
     public CompletableFuture<JsonNode> setCountdown(WebAccount account, Ticket ticket, Parameters parameters) {
