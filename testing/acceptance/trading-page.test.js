@@ -10,7 +10,7 @@ const deployment = new Deployment(createTemporaryDirectory());
 const problems = [];
 /** Exceeds the interval in which the page takes two clicks for a double click. */
 const CLICK_INTERVAL_MS = 750;
-let browser, page, firstUserPage, pageUrl, keyFileText, maker;
+let browser, page, firstUserPage, pageUrl, keyFileText, maker, pausedEntries;
 let lastClickTimeMs = 0;
 
 async function openPage(width) {
@@ -420,6 +420,25 @@ test("leaves a gateway that refuses a call", async () => {
   assert.ok(origins.size > 1);
 });
 
+test("stays at a refusing gateway if no other reaches the operators", async () => {
+  const origins = new Set();
+  const headers = { "access-control-allow-origin": "*" };
+  await page.route("**/v1/system/status", (route) => route.fulfill({ json: { status: 1 }, headers }));
+  await page.route("**/fapi/v1/leverage?*", (route) => {
+    origins.add(new URL(route.request().url()).origin);
+    return route.fulfill({ status: 503, json: { code: -1008, msg: "refused: the exchange is unavailable" }, headers });
+  });
+  // The reload discards any probe that started before these routes.
+  await page.reload();
+  await waitForText(page, "#balances", /Equity 100\.00/);
+  for (let attempt = 0; attempt < 3; attempt++) {
+    await submitForm("leverage", { leverage: 5 });
+    await dismissFailure(/refused/i);
+  }
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.equal(origins.size, 1);
+});
+
 test("shows a paused withdrawal in each tab, and executes it once if the user sends it again", async () => {
   const otherTab = await page.context().newPage();
   await otherTab.goto(pageUrl);
@@ -436,6 +455,7 @@ test("shows a paused withdrawal in each tab, and executes it once if the user se
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.goto(pageUrl);
   await waitForText(page, "#requests .pending", /Paused.*Withdraw 7/);
+  pausedEntries = await page.evaluate(() => Object.entries(localStorage));
 
   await clickButton(page.getByRole("button", { name: "Send again" }));
 
@@ -443,6 +463,20 @@ test("shows a paused withdrawal in each tab, and executes it once if the user se
   await waitForText(page, "#transfers", /WITHDRAWAL -7\.000000/);
   assert.equal(await page.locator("#transfers tr", { hasText: "-7.000000" }).count(), 1);
   assert.equal(await readText(otherTab, "#requests .failed"), "");
+  await otherTab.close();
+});
+
+test("repeats the renewed withdrawal if a crash has restored the paused one in localStorage", async () => {
+  await page.evaluate((entries) => entries.forEach(([key, text]) => localStorage.setItem(key, text)), pausedEntries);
+  await page.reload();
+  await waitForText(page, "#requests .pending", /Paused.*Withdraw 7/);
+  const success = page.waitForResponse((response) => response.url().includes("/withdraw/apply?") && response.ok());
+
+  await clickButton(page.getByRole("button", { name: "Send again" }));
+
+  // The id is the account's withdrawn total.
+  assert.equal((await (await success).json()).id, "7000000");
+  await page.locator("#requests .pending").waitFor({ state: "detached" });
   await page.context().close();
   page = firstUserPage;
 });

@@ -1,4 +1,4 @@
-// Calls and streams of the public API. After a failure that may be the gateway's, the next attempt uses the next gateway.
+// Calls and streams of the public API. After a failure that may be the gateway's, the page moves to the next gateway that works.
 import { signText } from "./owner.js";
 
 /** @typedef {Record<string, string | number>} Parameters */
@@ -11,6 +11,7 @@ const [RATE_LIMITED, REFUSED, BAD_TIMESTAMP, BAD_API_KEY] = [-1003, -1008, -1021
 export const session = {};
 let origins = [location.origin];
 let originIndex = 0;
+let isProbing = false;
 let clockOffsetMs = 0;
 
 export class ApiError extends Error {
@@ -36,9 +37,24 @@ export async function loadGateways() {
   origins = [...new Set([...origins, ...(await callApi("GET /lucerna/v1/gateways"))])];
 }
 
-/** @param {number} failedIndex */
-function leaveGateway(failedIndex) {
-  if (originIndex === failedIndex) originIndex = (originIndex + 1) % origins.length;
+/** Resolves to whether the gateway at `index` reaches the operators. @param {number} index */
+const probeGateway = (index) =>
+  fetch(`${origins[index]}/sapi/v1/system/status`, { signal: AbortSignal.timeout(TIMEOUT_MS), cache: "no-store" })
+    .then(async (response) => (await response.json()).status === 0)
+    .catch(() => false);
+
+/** Stays if no other gateway passes its probe, because the failure may be that of a shared server. @param {number} failedIndex */
+async function leaveGateway(failedIndex) {
+  if (originIndex !== failedIndex || isProbing) return;
+  isProbing = true;
+  const indexes = origins.slice(1).map((_, offset) => (failedIndex + 1 + offset) % origins.length);
+  for (const { index, probe } of indexes.map((index) => ({ index, probe: probeGateway(index) }))) {
+    if (await probe) {
+      originIndex = index;
+      break;
+    }
+  }
+  isProbing = false;
 }
 
 /** @param {string} route @param {Parameters} parameters @returns {Promise<any>} */
@@ -62,8 +78,9 @@ export async function callApi(route, parameters = {}, isSigned = false) {
   }
   if (response.ok) return reply;
   const error = new ApiError(reply.code ?? NO_REPLY, reply.detail ?? reply.msg ?? `HTTP status ${response.status}`);
-  // All gateways share the archives.
-  if (error.isUnknown || (error.code === REFUSED && !/ARCHIVE|earlier trades/.test(error.message))) leaveGateway(index);
+  // All gateways share the archives and the registry.
+  if (error.isUnknown || (error.code === REFUSED && !/ARCHIVE|earlier trades|registry/.test(error.message)))
+    leaveGateway(index);
   if (error.code === BAD_TIMESTAMP) await loadGateways().catch(() => {});
   if (error.code === BAD_API_KEY) session.apiKey = undefined;
   throw error;

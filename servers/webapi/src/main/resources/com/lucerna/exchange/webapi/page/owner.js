@@ -26,6 +26,12 @@ function runTransaction(operation) {
 export const loadOwner = () => runTransaction((store) => store.get("owner"));
 export const removeOwner = () => runTransaction((store) => store.delete("owner"));
 
+/** Returns the signed parameters that replace the expired `nonce`. @param {string} requestKey @param {string | number} nonce @returns {Promise<import("./api.js").Parameters | undefined>} */
+export const loadRenewal = (requestKey, nonce) => runTransaction((store) => store.get([requestKey, nonce]));
+/** Resolves once `parameters` are on disk. Fails if `nonce` has a renewal already. @param {string} requestKey @param {string | number} nonce @param {import("./api.js").Parameters} parameters */
+export const storeRenewal = (requestKey, nonce, parameters) =>
+  runTransaction((store) => store.add(parameters, [requestKey, nonce]));
+
 /** Returns a new private key as PEM text. */
 export async function generateKeyFile() {
   const { privateKey } = /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", true, ["sign"]));

@@ -4,7 +4,7 @@
 import { ApiError, callApi, callSigned, getServerTimeMs, session } from "./api.js";
 import { createButton } from "./elements.js";
 import { explainError, showNotice, showReply } from "./notices.js";
-import { signText } from "./owner.js";
+import { loadRenewal, signText, storeRenewal } from "./owner.js";
 
 /**
  * @typedef {{ label: string, route: string, parameters: import("./api.js").Parameters, isSigned: boolean, isOwnerRequest?: boolean, ownerAction?: OwnerAction }} Request
@@ -166,7 +166,9 @@ async function settleRequest(key, label, isUnknown) {
 /**
  * The nonce of a paused request has expired. If the user sends that again, it gets a new one, but only once the exchange has
  * said that the old one never executes. It says so from the second rejection on.
- * @param {string} key @param {StoredRequest} request
+ * A crash can restore an earlier nonce in localStorage, which is flushed late. So each nonce has at most one renewal, which is
+ * on disk before it is sent, and is never deleted.
+ * @param {string} key @param {StoredRequest} request @returns {Promise<any>}
  */
 async function sendRenewing(key, request) {
   try {
@@ -177,10 +179,14 @@ async function sendRenewing(key, request) {
       throw error;
     return sendAttempt(request).catch(async (secondError) => {
       if (!secondError.message.includes("never executes")) throw secondError;
-      const { parameters } = await signRequest(request, ownerAction.action, ownerAction.exchangeId);
+      const { nonce } = request.parameters;
+      const renewal = await loadRenewal(key, nonce);
+      const parameters = renewal ?? (await signRequest(request, ownerAction.action, ownerAction.exchangeId)).parameters;
+      if (!renewal) await storeRenewal(key, nonce, parameters);
       updateRequest(key, { parameters });
       if (!loadRequest(key)) throw secondError;
-      return sendAttempt({ ...request, parameters });
+      // An earlier renewal may have expired too.
+      return renewal ? sendRenewing(key, { ...request, parameters }) : sendAttempt({ ...request, parameters });
     });
   }
 }
