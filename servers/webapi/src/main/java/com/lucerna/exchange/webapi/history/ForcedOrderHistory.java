@@ -47,7 +47,7 @@ public record ForcedOrderHistory(AsyncSession session, MarketCatalog catalog, Pa
                         .thenApply(_ -> fill));
     }
 
-    /** A {@link HistoryCall.RowMerger}. A list from an order id has the forced orders that follow the row before that id. */
+    /** A {@link HistoryCall.RowMerger}. A list from an order id has the forced orders from {@link #readStartTimeMs} on. */
     CompletableFuture<HistoryQuery<OrderState>> mergeOrders(
             HistoryWindow<OrderState> window, HistoryQuery<OrderState> query, int marketId) {
         long firstId = parameters.getLong("orderId", 0);
@@ -67,27 +67,35 @@ public record ForcedOrderHistory(AsyncSession session, MarketCatalog catalog, Pa
                                 .withPeriod(Math.max(startTimeMs, anchor.timeMs() + 1), getEndTimeMs()));
             });
         }
-        return (firstId == 0 ? completedFuture(0L) : readPreviousTimeMs(marketId, firstId))
-                .thenCompose(previousMs -> mergeFills(window, marketId, Math.max(startTimeMs, previousMs), _ -> true))
+        return (firstId == 0 ? completedFuture(0L) : readStartTimeMs(marketId, firstId))
+                .thenCompose(firstMs -> mergeFills(window, marketId, Math.max(startTimeMs, firstMs), _ -> true))
                 .thenApply(_ -> query);
     }
 
-    /** Returns the creation time of the last order before {@code orderId}, or 0. */
-    private CompletableFuture<Long> readPreviousTimeMs(int marketId, long orderId) {
+    /**
+     * Returns the creation time of the last order before {@code orderId}, or 0. If {@code orderId} names an order and is not that
+     * last one's id plus 1, it continues no list, and the result is its own creation time.
+     */
+    private CompletableFuture<Long> readStartTimeMs(int marketId, long orderId) {
         HistoryQuery<OrderState> orders = HistoryQuery.ORDERS.withMarket(marketId);
-        return readTimeMs(orders.withFirstId(orderId), _ -> true, /* isFirst= */ true)
-                .thenCompose(nextMs -> readTimeMs(
-                        orders.withPeriod(0, nextMs.orElse(Long.MAX_VALUE)),
-                        order -> order.orderId() < orderId,
-                        /* isFirst= */ false))
-                .thenApply(previousMs -> previousMs.orElse(0L));
+        return readOrder(orders.withFirstId(orderId), _ -> true, /* isFirst= */ true)
+                .thenCompose(next -> readOrder(
+                                orders.withPeriod(
+                                        0, next.map(OrderState::createTimeMs).orElse(Long.MAX_VALUE)),
+                                order -> order.orderId() < orderId,
+                                /* isFirst= */ false)
+                        .thenApply(previous -> previous.filter(order -> order.orderId() == orderId - 1)
+                                .or(() -> next.filter(order -> order.orderId() == orderId))
+                                .or(() -> previous)
+                                .map(OrderState::createTimeMs)
+                                .orElse(0L)));
     }
 
-    private CompletableFuture<Optional<Long>> readTimeMs(
+    private CompletableFuture<Optional<OrderState>> readOrder(
             HistoryQuery<OrderState> query, Predicate<OrderState> filter, boolean isFirst) {
         return new HistoryWindow<>(session, OrderState::createTimeMs, filter, 0, 1, isFirst)
                 .readUncheckedRows(query)
-                .thenApply(rows -> rows.stream().map(OrderState::createTimeMs).findFirst());
+                .thenApply(rows -> rows.stream().findFirst());
     }
 
     private CompletableFuture<?> mergeFills(

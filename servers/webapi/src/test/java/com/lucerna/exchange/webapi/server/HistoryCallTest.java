@@ -343,6 +343,8 @@ class HistoryCallTest {
         "startTime=15&limit=3, 20 30 40",
         "startTime=1&limit=2&page=3, 50 60",
         "orderId=11, 20 30 40 50 60",
+        "orderId=40, 40 50 60",
+        "orderId=40&limit=1, 40",
         "orderId=51, 60",
         "orderId=-163842, 20 30 40 50 60",
         "orderId=-163841, 30 40 50 60",

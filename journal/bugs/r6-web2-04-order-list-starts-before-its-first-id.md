@@ -1,0 +1,15 @@
+# `allOrders` from an `orderId` starts with an earlier liquidation
+
+State: fixed, except for a cursor that is an order's id plus 1.
+
+**Found by** a model tester. It was a regression of listing liquidations as orders.
+
+**How it showed.** After order 478, a liquidation and order 481, `orderId=481&limit=1` returned the liquidation. A client that continued from the highest id plus 1 got it in every reply.
+
+**Cause.** The list had every forced fill since the order before `orderId`, to serve the cursor "last id plus 1".
+
+**Fix.** If `orderId` names an order and cannot be such a cursor, the list starts at that order.
+
+**What remains.** `orderId=479` still lists the liquidation. That call is the same for a client that has not seen it, which would otherwise never get it. The manual says to continue from the last row's id, also a negative one.
+
+**Test.** The cases with `orderId=40` of `HistoryCallTest.mergesForcedOrdersIntoEveryPage`.
