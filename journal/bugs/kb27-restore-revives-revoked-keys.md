@@ -1,6 +1,6 @@
 # kb27: A restore makes revoked keys valid again
 
-State: fixed.
+State: open for a gateway that stops while its disk is full.
 
 **Found by** the project itself, and listed as a limit in the manual.
 
@@ -25,7 +25,12 @@ A model tester found that those ids did not raise `first_key_id`, so a later key
 A revocation by a program was still lost with every log while the registry was down. Under rules version 6 the engine sends a `KeyRevokedOutput` to all shards.
 Each gateway syncs the key to its file `revoked-keys` before it releases the result, and `restore` reads those files (`GatewayRevocations`). That adds two syncs to a revocation, and to the results behind it.
 
-**Limit.** If the gateways' disks are lost or full too, the surviving disks are as if the revocation had never been made. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.
+A model review found that a failed write of that file dropped the ids. The gateway now keeps them and retries.
+
+**Open.** The result is still released after a failed write, so a gateway that stops before the retry succeeds has no record. Holding the result would hold every later one, so any trader's revocation would stop a gateway with a full disk.
+Preallocating the file's 8 MiB would close the gap for a full disk, and is not built. `WatermarkSyncerTest.releasedRevocationSurvivesAKillAfterAFailedWrite` is an expected failure.
+
+**Limit.** If the gateways' disks are lost too, the surviving disks are as if the revocation had never been made. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.
 Refusing revocations while the registry is down would keep a leaked key working. The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
 
 **Failed attempt.** To refuse both, `restore` was made to rotate and retire the master secret. On real processes the revoked key then got `BAD_PROOF`, but so did the key of a trader who had revoked nothing.
@@ -34,4 +39,4 @@ And the expected failure remained: the revoked id is still valid, so its new sec
 **Cost.** Two routes and two tables, whose rows an earlier registry cannot replay. One journal entry for each batch of key changes. After a restore
 of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start. `restore` replays one more log for each that is longer than its source.
 
-**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore`, `keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog`, `keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog`, `AccountChangeTest.holdsTheResultOfARevocationUntilTheKeyIsSynced` and `KeyChangePublisherTest`.
+**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore`, `keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog`, `keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog`, `AccountChangeTest.holdsTheResultOfARevocationUntilTheKeyIsSynced`, `WatermarkSyncerTest.repeatsAFailedWriteOfARevokedKeyWithoutAnotherSyncRequest` and `KeyChangePublisherTest`.

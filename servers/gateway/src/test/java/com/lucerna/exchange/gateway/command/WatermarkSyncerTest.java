@@ -3,7 +3,9 @@ package com.lucerna.exchange.gateway.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.config.GatewayRevocations;
 import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.cluster.Watermark;
@@ -100,6 +102,37 @@ class WatermarkSyncerTest {
         Files.move(movedFile, file);
         syncer.doWork();
         assertThat(syncer.getStore().getSyncedState().watermark()).isEqualTo(WATERMARK);
+    }
+
+    @Test
+    void repeatsAFailedWriteOfARevokedKeyWithoutAnotherSyncRequest() throws IOException {
+        WatermarkSyncer syncer = startSyncer();
+        syncRevocationWithWriteFailure(syncer, 9);
+        syncer.doWork();
+
+        assertThat(new GatewayRevocations(directory).listKeyIds()).containsExactly(9);
+        assertThat(syncer.getStore().getUnsyncedKeyIds()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb27-restore-revives-revoked-keys", message = "the record of a released revocation")
+    void releasedRevocationSurvivesAKillAfterAFailedWrite() throws IOException {
+        WatermarkSyncer syncer = startSyncer();
+        syncRevocationWithWriteFailure(syncer, 9);
+        boolean isReleased = syncer.getStore().findUnsyncedState() == null;
+        startSyncer().doWork();
+
+        assertThat(!isReleased || new GatewayRevocations(directory).listKeyIds().anyMatch(keyId -> keyId == 9))
+                .as("the record of a released revocation")
+                .isTrue();
+    }
+
+    /** A directory at the path of {@code revoked-keys} causes an {@link IOException} during one sync. */
+    private void syncRevocationWithWriteFailure(WatermarkSyncer syncer, int keyId) throws IOException {
+        Path path = Files.createDirectory(directory.resolve("revoked-keys"));
+        syncer.getStore().getUnsyncedKeyIds().add(keyId);
+        syncEntry(syncer, WATERMARK);
+        Files.delete(path);
     }
 
     @Test
