@@ -1,6 +1,6 @@
 # A deposit executed twice after `registry --accept-loss`
 
-State: fixed.
+State: open for a lost request whose id is a future time.
 
 **Found by** an earlier model review, and shown on real processes by a model tester.
 
@@ -12,11 +12,13 @@ State: fixed.
 The first attempt failed on real processes, because the operators had pruned the deposit while the registry was stopped. They now keep the log after the last registered checkpoint while they have space.
 A restored funding refuses its repetition. The command refuses while a receipt covers a deposit that no log has, unless the administrator states the totals that give it up.
 
-If a deposit has no request id, because no log has it or it was logged under earlier rules, the registry from then on accepts only ids that are a later time, in milliseconds or microseconds.
+If a deposit has no request id, because no log has it or it was logged under earlier rules, the registry from then on accepts only ids that are a later time, in milliseconds or microseconds, within a day of its clock.
 
-**Limit.** Clients choose the ids, and a request holds nothing else that dates it. Two losses that differ only in the lost id leave the same files, so a rule that accepts any id repeats a deposit in one of them.
-The rule therefore accepts only what no client's clock has reached. A lost id that was a time up to 20 years ahead can still repeat, as one in 15,000 random ids is.
+**Failed attempt.** The first rule accepted any time up to 20 years ahead. A model tester repeated a deposit whose id was milliseconds times 1,024.
+
+**Open.** A lost id that was still in the future at the accepted loss can repeat while the registry's clock is within a day of it. A client with a fast clock has such ids.
+The earlier claim that no rule can prevent this was wrong, as a model review showed: each new signed request could carry the registry's count of losses. That changes the request format and every client, and is not built.
 
 **Cost.** One small message in the log for each wallet deposit. After such a loss, a program with counters or random ids must change to times.
 
-**Test.** `DepositRecoveryTest.repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt`, and `WithdrawalTest` on real processes. `AcceptedLossTest.repeatsNoDepositThatNoLogHas` and `acceptsOnlyLaterTimesAsRequestIdsOnceDepositsAreGivenUp` cover the rest.
+**Test.** `DepositRecoveryTest.repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt`, and `WithdrawalTest` on real processes. `AcceptedLossTest.repeatsNoDepositThatNoLogHas` and `acceptsOnlyLaterTimesAsRequestIdsOnceDepositsAreGivenUp` cover the rest. `repeatsNoLostDepositOfAClientWithAFastClock` is an expected failure.

@@ -77,8 +77,10 @@ final class ConfirmingRoutes implements Routes {
             }
             case "POST losses" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
+                CreditedDeposits credited = RegistryRoutes.parseJson(body, CreditedDeposits.class);
+                // Without a leader's cursor, the exchange may have credited every deposit that is given up.
                 return registry.acceptLoss(
-                        RegistryRoutes.parseJson(body, CreditedDeposits.class), confirmation.getMaxDepositCursor());
+                        credited, confirmation.findMaxDepositCursor().orElse(credited.depositCursor()));
             }
             case "GET awaitedoperators" -> {
                 return confirmation.listAwaitedOperators();

@@ -142,9 +142,9 @@ final class JournalConfirmation {
         depositCursorsByGeneration.merge(leader.generation(), cursor, Math::max);
     }
 
-    /** Returns the last deposit that a leader is known to have credited, or 0. */
-    synchronized long getMaxDepositCursor() {
-        return depositCursorsByGeneration.values().stream().max(Long::compare).orElse(0L);
+    /** Returns the last deposit that a leader is known to have credited. It is empty until a leader has polled. */
+    synchronized Optional<Long> findMaxDepositCursor() {
+        return depositCursorsByGeneration.values().stream().max(Long::compare);
     }
 
     /** Returns whether the receipts have matched at any time since this leader started. */
@@ -258,7 +258,7 @@ final class JournalConfirmation {
 
     private Optional<String> describeLostDeposits() {
         long lastNumber = registry.readLastDepositNumber();
-        return Optional.of(getMaxDepositCursor())
+        return findMaxDepositCursor()
                 .filter(cursor -> cursor > lastNumber)
                 .map(
                         cursor -> "the journal lacks confirmed entries: the exchange has credited depositCursor="

@@ -103,9 +103,9 @@ record LossAcceptance(
                 loggedDeposits.getOwnerCursor(),
                 loggedDeposits.findLastNumber(tables.computeReadOnly(ledger::getLastDepositNumber)));
         if (!credited.equals(CreditedDeposits.NONE) && knownNumber < leaderCursor) {
-            throw createRefusal("the exchange has credited depositCursor=" + leaderCursor
+            throw createRefusal("the exchange may have credited depositCursor=" + leaderCursor
                     + ", but no source shows the accounts that deposits after number=" + knownNumber
-                    + " have opened; name a current backup with --log");
+                    + " have opened; name a current backup with --log, or start the operators if they are stopped");
         }
     }
 

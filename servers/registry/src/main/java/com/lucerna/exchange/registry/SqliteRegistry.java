@@ -50,7 +50,7 @@ import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The registry itself. Each call is one transaction; it starts no thread, and only an accepted loss reads the clock. */
+/** The registry itself. Each call is one transaction; it starts no thread, and it reads the clock only during and after an accepted loss. */
 public final class SqliteRegistry implements Registry, AutoCloseable {
     public static final String DATABASE_FILE_NAME = "registry.db";
 
@@ -184,7 +184,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return acceptLoss(credited, 0);
     }
 
-    /** A running leader has credited the deposits up to {@code leaderCursor}, whose owners must be known. */
+    /** The exchange has credited the deposits up to {@code leaderCursor}, whose owners must be known. */
     List<String> acceptLoss(CreditedDeposits credited, long leaderCursor) {
         checkCaughtUp();
         return new LossAcceptance(tables, ledger, receipts, depositReceipts, loggedDeposits)

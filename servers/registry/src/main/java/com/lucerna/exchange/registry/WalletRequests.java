@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * The request ids that each wallet has used. Of pruned deposits, and of lost ones whose sum an earlier release restored, it has only
@@ -20,8 +21,8 @@ record WalletRequests(JournaledTables tables) {
     /** The account id of the ranges that hold for every wallet, and for fundings with deposits. */
     private static final int ALL_ACCOUNTS = -1;
 
-    /** The times that stay valid as request ids after a loss. They include one in 15,000 random positive ids. */
-    private static final long TIME_RANGE_MS = TimeUnit.DAYS.toMillis(20 * 365);
+    /** After a loss, the maximum difference between a request id and the clock. It covers a client with a wrong time zone. */
+    private static final long TIME_TOLERANCE_MS = TimeUnit.DAYS.toMillis(1);
 
     private record Range(long minRequestId, long maxRequestId) {
         static Range mapRange(ResultSet row) throws SQLException {
@@ -49,15 +50,19 @@ record WalletRequests(JournaledTables tables) {
 
     /** After the loss of deposits with unknown ids, only a time after {@code nowMs}, in milliseconds or microseconds, is a new id. */
     void refuseAllButLaterTimes(long nowMs) {
-        long endMs = nowMs + TIME_RANGE_MS;
         tables.putRow("lost_request_ranges", ALL_ACCOUNTS, Long.MIN_VALUE, nowMs - 1);
-        tables.putRow("lost_request_ranges", ALL_ACCOUNTS, endMs, 1000 * nowMs - 1);
-        tables.putRow("lost_request_ranges", ALL_ACCOUNTS, 1000 * endMs, Long.MAX_VALUE);
     }
 
-    /** Throws if {@link #refuseAllButLaterTimes} has refused {@code requestId}. */
+    /** After {@link #refuseAllButLaterTimes}, throws unless {@code requestId} is a later time within {@link #TIME_TOLERANCE_MS} of the clock. */
     void checkFollowsLoss(long requestId) {
-        if (findLostRange(ALL_ACCOUNTS, requestId).isPresent()) {
+        Optional<Range> refusedTimes = findLostRange(ALL_ACCOUNTS, Long.MIN_VALUE);
+        if (refusedTimes.isEmpty()) {
+            return;
+        }
+        long nowMs = System.currentTimeMillis();
+        long minTimeMs = Math.max(refusedTimes.get().maxRequestId() + 1, nowMs - TIME_TOLERANCE_MS);
+        if (LongStream.of(requestId, requestId / 1000)
+                .noneMatch(timeMs -> minTimeMs <= timeMs && timeMs <= nowMs + TIME_TOLERANCE_MS)) {
             throw new RegistryRefusalException(
                     RefusalCode.REQUEST_ID_REUSED,
                     "requestId=" + requestId

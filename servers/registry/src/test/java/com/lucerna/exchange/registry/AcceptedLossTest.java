@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -144,7 +145,15 @@ class AcceptedLossTest {
             registry.acceptLoss(new CreditedDeposits(1, 60));
             registry.fundAccounts(createWalletFunding(1));
 
-            for (long id : new long[] {Long.MIN_VALUE, 2, earlierMs, 1000 * earlierMs, Long.MAX_VALUE / 3}) {
+            for (long id : new long[] {
+                Long.MIN_VALUE,
+                2,
+                earlierMs,
+                1000 * earlierMs,
+                earlierMs + 90_000_000,
+                1024 * earlierMs,
+                Long.MAX_VALUE / 3
+            }) {
                 assertRefused(
                         RefusalCode.REQUEST_ID_REUSED,
                         () -> registry.depositFunds(walletKey.createDepositRequest(id, 1)));
@@ -157,6 +166,24 @@ class AcceptedLossTest {
             registry.depositFunds(walletKey.createDepositRequest(laterMs, 1));
             registry.depositFunds(walletKey.createDepositRequest(1000 * laterMs, 1));
             assertThat(registry.getStatus().depositedTotal()).isEqualTo(62);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k07-deposit-repeats-after-accept-loss", message = "the total after the repetition")
+    void repeatsNoLostDepositOfAClientWithAFastClock() {
+        try (SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS)) {
+            registry.fundAccounts(createWalletFunding(1));
+            // The engine has credited this request as deposit 1.
+            var request = GENESIS.deriveWalletKey(ACCOUNT_ID)
+                    .createDepositRequest(System.currentTimeMillis() + 3_600_000, 60);
+            registry.acceptLoss(new CreditedDeposits(1, 60));
+
+            var _ = catchThrowable(() -> registry.depositFunds(request));
+
+            assertThat(registry.getStatus().depositedTotal())
+                    .as("the total after the repetition")
+                    .isEqualTo(60);
         }
     }
 

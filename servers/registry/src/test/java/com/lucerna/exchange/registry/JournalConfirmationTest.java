@@ -11,6 +11,7 @@ import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
+import com.lucerna.exchange.settlement.DepositLogs;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalPage;
@@ -200,6 +201,26 @@ class JournalConfirmationTest {
                         .getFirst())
                 .startsWith("NOT restored deposit_numbers=2..3 total=0.000007");
         assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesUpDepositsBeyondTheStateOnlyWithALeadersCursorOrALaterState(boolean hasLeader) {
+        var replica = new X500Principal("CN=registry-0-0");
+        var credited = new CreditedDeposits(3, RegistryFixture.DEPOSITED_TOTAL + 7);
+        sendRequest(replica, "POST", "loggedowners", new DepositLogs.OwnerPage(1, List.of()));
+        assertThatThrownBy(() -> sendRequest(replica, "POST", "losses", credited))
+                .hasMessageContaining("name a current backup");
+        assertThat(registry.readLastDepositNumber()).isEqualTo(1);
+
+        if (hasLeader) {
+            pollDeposits(1, 1);
+        } else {
+            sendRequest(replica, "POST", "loggedowners", new DepositLogs.OwnerPage(3, List.of()));
+        }
+        sendRequest(replica, "POST", "losses", credited);
+
+        assertThat(registry.readLastDepositNumber()).isEqualTo(3);
     }
 
     @Test

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.Deposit;
@@ -219,6 +220,27 @@ class OwnerWalletTest {
             for (int requestId = 1; requestId <= 32; requestId++) {
                 var request = FundingRequest.createFaucetRequest(requestId, List.of(new Grant(7, 1L << 53, 0)));
                 var _ = catchThrowable(() -> faucet.fundAccounts(request));
+            }
+
+            assertThat(catchThrowable(() ->
+                            faucet.fundOwner(new OwnerFundingRequest(0, OWNER.getVerifyingKey(), MIN_AMOUNT, null))))
+                    .as("the next trader's funding")
+                    .isNull();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ledger-03-faucet-request-exhausts-supply", message = "the next trader's funding")
+    void burstOfSmallFundingsLeavesTheFaucetOpen() {
+        int burstCount = 500;
+        long amount = OwnerFundingRequest.MAX_FAUCET_AMOUNT;
+        try (SqliteRegistry faucet = SqliteRegistry.createInMemory(RegistryFixture.GENESIS)) {
+            // One signed funding replaces all but the last burstCount requests, which keeps the test short.
+            var grant = new Grant(7, Ledger.MAX_FAUCET_TOTAL - burstCount * amount, 0);
+            faucet.fundAccounts(FundingRequest.createSignedRequest(EXCHANGE_ID, -1, List.of(grant), ADMINISTRATOR_KEY));
+            for (int requestId = 1; requestId <= burstCount; requestId++) {
+                var request = new OwnerFundingRequest(requestId, STRANGER.getVerifyingKey(), amount, null);
+                var _ = catchThrowable(() -> faucet.fundOwner(request));
             }
 
             assertThat(catchThrowable(() ->
