@@ -23,3 +23,4 @@ Cost: availability. An archive outage that outlasts `max_bytes` stops new orders
 caught up or the administrator acts. The alarm comes after 15 s. `LossDeclaration` has one more field.
 
 `ArchiveOutageTest` and `ArchivePinTest.declarationOutlivesARestartAndEndsWhenAnArchiveIsCurrent` show it.
+`ArchiveOutageTest.majorityAcceptsOrdersWhileAllArchivesAreDown` is an expected failure for the refused orders.

@@ -14,3 +14,4 @@ What no fill has used returns directly before the next price.
 **Cost.** One field in each margin setting. A batch returns the collateral of 4,096 accounts before its prices, and that of any more after them.
 
 **Tests.** `IsolatedCashTest`: `isolatedOrderRestsAtAStaleIndex`, `isolatedOrdersTradeAtAStaleIndexAndReturnTheirCollateralAtTheNextPrice` and `gapTakesNoCollateralOfAnOrderThatHasNotFilled`.
+`CollateralReleaseBudgetTest.gapTakesNoUnusedCollateralOfAnyNumberOfAccounts` is an expected failure for the 4,097th account.

@@ -14,3 +14,4 @@ Its size bounds how long it defers the account's liquidation, and how much of th
 A market without an index timeout has no liquidations between an outage and its next report, and parallel windows wait for that report too.
 
 **Tests.** `StaleMarkScenarioTest`, with an outage, an index timeout and a halt. `markFromBeforeAnOutageLiquidatesNoHedgedAccount` was the expected failure.
+`staleMarkLiquidatesNoSolventAccountThatIsPartlyHedged` is one now: a hedge of a tenth gets too little credit when both markets halve.

@@ -16,3 +16,4 @@ A program that reused its ids after 10 minutes now gets the first outcome.
 A [return to earlier rules](r6-engine-lead-09-return-forgets-transfer-ids.md) ends the permanence.
 
 **Tests.** `TransferOutcomeTest.onlyATemporaryIdExpires`, `nothingExecutesAgainAcrossHandoffsWithRulesVersion5` and `randomRetriesExpiriesAndHandoffsAgreeWithTheReference`.
+`IdempotencyTableTest.transferIdsOfOtherAccountsLowerNoAccountsLimit` is an expected failure for the lowered limit. It sets the table's total count, since the entries would take 2 GiB.

@@ -16,3 +16,4 @@ An expired lease cancels 750 ms earlier than before. Each connected session has 
 A gateway that closes its order link because of its disk is not silent, and keeps the 5 s.
 
 **Tests.** `CancelOnDisconnectTest.ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower` and `SilentGatewayScenarioTest` failed without the engine's part. The differential test draws the input.
+`CancelOnDisconnectTest.ordersAreCancelledAGracePeriodAfterADisconnectBehindAStalledDisk` is an expected failure for the stalled disk.

@@ -21,3 +21,4 @@ Any queued price can fire a stop. Trailing stops follow only the oldest, so they
 A queue of 16 turning points drops its smallest swing, never its high or low. So only a trailing stop can miss that swing, and only if none of the larger ones fires it.
 
 **Tests.** `ReturningPriceScenarioTest`, whose first test failed before the fix. Its seeded test computes each stop's outcome from the prices alone. `stopThatIsPlacedBetweenTwoSpikesSeesTheSecond` is an expected failure.
+So are `withheldStopSeesAPriceThatHasReturned` and `trailingStopSeesTheSmallestOfManySwings`.

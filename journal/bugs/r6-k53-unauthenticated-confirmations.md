@@ -14,3 +14,4 @@ and count a server as silent unless it presents its own unrevoked certificate.
 **Cost.** Servers of earlier releases present none, so those commands need that release or an upgrade. The checks that only protect availability, and that of `remove-archive`, still use plain HTTP.
 
 **Test.** `LayoutCheckTest.moveNeedsAuthenticatedConfirmations` and `declarationNeedsAuthenticatedReports`.
+`archiveRemovalNeedsAnAuthenticatedReport` is an expected failure for `remove-archive`.

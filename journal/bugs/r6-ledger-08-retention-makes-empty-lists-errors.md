@@ -14,3 +14,4 @@ State: fixed.
 
 **Test.** `ScriptedHistoryTest.reportsNoGapBeforeTheFirstEntryHasExpired` and `HistoryCallTest.reportsExpiredRowsOnlyToACallThatAsksForTheirPeriod`.
 `StatementSecretBackupTest.statementNamesTheGapThatHidesItsOpeningCash` got its gap from this bug, and now removes the time from the index first.
+`ScriptedHistoryTest.reportsNoGapInCandlesBeforeTheFirstEntryHasExpired` is an expected failure for the candles.

@@ -11,3 +11,4 @@ A model tester showed it on real processes. The cap was 100,000 ppm. After hando
 **Cost.** The administrator sets both back to their defaults before a return. The draws of the last window are still forgotten, since version 4 has no cap, and any trader could otherwise block the return.
 
 **Tests.** `InsuranceCapScenarioTest.insuranceCapOutlastsTheEarliestPossibleReturn`, which was the expected failure, and the two tests after it.
+`drawsOfTheWindowOutlastTheEarliestPossibleReturn` is an expected failure for the forgotten draws.

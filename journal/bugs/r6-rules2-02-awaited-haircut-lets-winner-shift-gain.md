@@ -13,3 +13,4 @@ A first attempt deferred the provisional gain's proportional share, which still 
 **Cost.** All winners share the deferred part later, so those without a stale position can pay up to twice their share. Within a grace period the whole haircut still waits, which keeps the shares equal in an ordinary outage.
 
 **Test.** `StaleMarkScenarioTest.stalePositionOfAWinnerDefersOnlyWhatItsCertainGainLacks`.
+`winnerCannotPassAnAwaitedHaircutToTheFund` is an expected failure. There the loser has the halted position, so the whole haircut waits.

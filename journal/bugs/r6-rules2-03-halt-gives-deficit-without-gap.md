@@ -11,3 +11,4 @@ Ending the credit at an equity of 0 would choose the first for any move beyond t
 **Bound.** The deficit is at most about half of the stale notional for an even hedge, and at most what the live index has moved. The positions need full collateral unless they precede the halt. It is paid like [any gap's](kb03-both-sides-of-a-gap.md).
 
 **Test.** `StaleMarkScenarioTest.ownerOfOppositeHedgesGainsNothingDuringAHalt`, an expected failure.
+So is `stopLossFiresBesideALargeHaltedPosition`: the fill check refuses each close below the index while the equity is under the halted notional.

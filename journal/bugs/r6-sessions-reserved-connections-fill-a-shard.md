@@ -15,3 +15,4 @@ State: fixed.
 **Cost.** That is the design above, for owners with three connections or more at one full shard. 16,384 owners still fill a shard, and further logins go to another gateway.
 
 **Test.** `FullShardTest.ownersWithManyConnectionsLeaveRoomForAnother` and `ownersWithTwoConnectionsKeepThem`.
+`ownersWithTwoConnectionsLeaveRoomForAnother` and `anOwnerWithThreeConnectionsKeepsThem` are expected failures for the two costs.

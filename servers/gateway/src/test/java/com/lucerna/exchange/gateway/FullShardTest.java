@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
@@ -133,6 +134,36 @@ class FullShardTest {
 
         assertThat(sendLogin().takeReceived()).containsExactly("login UNAVAILABLE");
         assertThat(takeReceived(clients)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-sessions-reserved-connections-fill-a-shard", message = "a further owner's first login")
+    void ownersWithTwoConnectionsLeaveRoomForAnother() {
+        for (int accountId = 3; clients.size() < MAX_CONNECTIONS; accountId++) {
+            addConnections(accountId, 2);
+        }
+
+        assertThat(sendLogin().takeReceived())
+                .as("a further owner's first login")
+                .doesNotContain("login UNAVAILABLE");
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-sessions-reserved-connections-fill-a-shard",
+            message = "the frames to the connected owners")
+    void anOwnerWithThreeConnectionsKeepsThem() {
+        addConnections(MAKER_ID, 3);
+        for (int accountId = MAKER_ID + 1; clients.size() < MAX_CONNECTIONS; accountId++) {
+            addConnections(accountId, 1);
+        }
+        TestClient client = sendLogin();
+        fixture.accountId = 900;
+        fixture.acceptLogin(client, NEW_SESSION_ID, 0);
+
+        assertThat(takeReceived(clients))
+                .as("the frames to the connected owners")
+                .isEmpty();
     }
 
     private void addConnections(int accountId, int connectionCount) {

@@ -129,6 +129,45 @@ final class ReturningPriceScenarioTest extends ScenarioSupport {
         assertThat(List.of(getPositionLots(A), getPositionLots(C))).containsExactly(-1L, 0L);
     }
 
+    /** The clocks disagree about the stop's expiry during the spike, and then agree that it has not expired. */
+    @Test
+    @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the clocks agree")
+    void withheldStopSeesAPriceThatHasReturned() {
+        OrderRequest stop = createStop(99, 0);
+        stop.timeInForce = TimeInForce.GTD;
+        stop.expireTimeMs = driver.getTimeMs() + 100;
+        assertThat(driver.sendCommand(C, stop.encodeCommand()).status()).isEqualTo(OrderStatus.UNTRIGGERED);
+        driver.setClockOffsets(0, 200);
+        reportInOneBatch(98, 100);
+        driver.setClockOffsets(0, 0);
+        reportInOneBatch(100);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(C)).as("position after the clocks agree").isEqualTo(-1);
+    }
+
+    @Test
+    void trailingStopSeesTheSmallestOfFewSwings() {
+        assertThat(computeLotsAfterSwings(3)).isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the swings")
+    void trailingStopSeesTheSmallestOfManySwings() {
+        assertThat(computeLotsAfterSwings(10)).as("position after the swings").isEqualTo(-1);
+    }
+
+    /** Only the fall from 100 to 94 reaches the callback of 6%. The {@code swingCount} later falls have more ticks. */
+    private long computeLotsAfterSwings(int swingCount) {
+        reportInOneBatch(95);
+        driver.sendCommand(A, createStop(0, 60_000).encodeCommand());
+        reportInOneBatch(IntStream.concat(
+                        IntStream.of(96, 93, 100, 94),
+                        IntStream.range(0, swingCount).flatMap(_ -> IntStream.of(118, 111)))
+                .toArray());
+        driver.drainPendingWork();
+        return getPositionLots(A);
+    }
+
     @Test
     void queuedPricesDoNotPreventAReturnToVersion5() {
         sendCommands(A, 100, _ -> createStop(99, 0).encodeCommand());

@@ -8,6 +8,7 @@ import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.LedgerEntry;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +173,24 @@ final class ScriptedHistoryTest {
             assertThat(history.readPage(TRADER, HistoryQuery.FILLS).gaps())
                     .singleElement()
                     .matches(gap -> gap.isExpired());
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ledger-08-retention-makes-empty-lists-errors", message = "gaps of the candles")
+    void reportsNoGapInCandlesBeforeTheFirstEntryHasExpired() throws IOException {
+        try (var history =
+                new ArchivedHistory(directory, RulesVersion.CURRENT, ScriptedHistoryTest::executeTakerFill)) {
+            history.archiveEntries(0, history.getEntryCount());
+            var query = HistoryQuery.createCandleQuery(/* marketId= */ 1, /* intervalMinutes= */ 1);
+            assertThat(history.readPage(0, query).gaps()).isEmpty();
+
+            history.expiryTimeMs = history.getTimeMs(1) - Duration.ofDays(365).toMillis();
+
+            assertThat(history.readPage(0, query).rows()).hasSize(1);
+            assertThat(history.readPage(0, query).gaps())
+                    .as("gaps of the candles")
+                    .isEmpty();
         }
     }
 

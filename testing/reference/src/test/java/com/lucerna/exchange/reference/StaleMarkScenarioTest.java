@@ -7,6 +7,7 @@ import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
@@ -272,6 +273,69 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
                 .isEqualTo(convertToCash(AMPLE_CASH + 2_000));
     }
 
+    /** D always bids one tick below the mark for the whole position. */
+    @Test
+    @ExpectedFailure(
+            bug = "r6-rules2-03-halt-gives-deficit-without-gap",
+            message = "position beyond the stop's trigger")
+    void stopLossFiresBesideALargeHaltedPosition() {
+        openHedge();
+        assertThat(placeSellStop(A, 100, 97).status()).isEqualTo(OrderStatus.UNTRIGGERED);
+        makeMarkStale(Cause.HALT);
+        for (int price = 99; price >= 70; price--) {
+            long bidId = placeOrder(D, Side.BUY, 100, price - 0.01).orderId();
+            moveMark(1, price);
+            driver.sendCommand(D, Commands.encodeCancel(bidId, ""));
+        }
+
+        assertThat(getFirstMarketLots(A))
+                .as("position beyond the stop's trigger")
+                .isZero();
+    }
+
+    /** Both markets halve. With both marks current, A would keep an equity of 500, above its maintenance margin. */
+    @Test
+    @ExpectedFailure(
+            bug = "r6-k04-stale-mark-liquidates-hedged-account",
+            message = "liquidations of the partly hedged account")
+    void staleMarkLiquidatesNoSolventAccountThatIsPartlyHedged() {
+        driver.depositCash(A, convertToCash(3_000));
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, C, A, 10, 100);
+        makeMarkStale(Cause.HALT);
+        for (int price = 99; price >= 50; price--) {
+            moveMark(1, price);
+        }
+        resumeMarket(50);
+
+        assertThat(driver.queryExchange().liquidationCount())
+                .as("liquidations of the partly hedged account")
+                .isZero();
+    }
+
+    /** A's halted position makes its deficit of 2,000 provisional. B then loses its gain of 4,000 to C in market 3. */
+    @Test
+    @ExpectedFailure(
+            bug = "r6-rules2-02-awaited-haircut-lets-winner-shift-gain",
+            message = "fund after a draw of its cap")
+    void winnerCannotPassAnAwaitedHaircutToTheFund() {
+        driver.administerExchange(new MarketParameters(3).encodeCommand());
+        reportPrice(3, 100);
+        driver.depositCash(FUND, convertToCash(2_000));
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, A, D, 20, 100);
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 60);
+        executeTrade(3, B, C, 1_000, 100);
+        for (int price = 99; price >= 96; price--) {
+            moveMark(3, price);
+        }
+        executeTrade(3, C, B, 1_000, 96);
+        resumeMarket(100);
+
+        assertThat(getCash(FUND)).as("fund after a draw of its cap").isGreaterThanOrEqualTo(convertToCash(1_000));
+    }
+
     @Test
     void returnToRulesVersion5CollectsAProvisionalDeficit() {
         openHedge();
@@ -284,6 +348,15 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
 
         assertThat(getCash(A)).isZero();
         assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
+    }
+
+    private long getFirstMarketLots(int accountId) {
+        for (var position : driver.queryAccount(accountId).positions()) {
+            if (position.marketId() == 1) {
+                return position.lots();
+            }
+        }
+        return 0;
     }
 
     private void openHedge() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -25,11 +26,7 @@ class ArchiveOutageTest {
             simulation.runForMs(500);
             long baseIndex = readBaseIndex(simulation);
 
-            var order = new OrderRequest().setLimit(1, Side.BUY, 9_900, 1);
-            for (int count = 0; count < 1_000; count++) {
-                simulation.workload.sendOrders(count % 4, order, 20);
-                simulation.runForMs(5);
-            }
+            sendOrdersBeyondLogBudget(simulation);
 
             assertThat(readBaseIndex(simulation) - baseIndex)
                     .as("the pruning of entries that no archive has")
@@ -44,6 +41,30 @@ class ArchiveOutageTest {
             simulation.workload.placeRestingOrders(1_000);
             assertThat(readBaseIndex(simulation)).isGreaterThan(baseIndex);
         });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb10-history-lost-in-long-archive-outage", message = "refusals without an archive")
+    void majorityAcceptsOrdersWhileAllArchivesAreDown() {
+        Scripts.assertPassesUntraced(Scripts.createShape(500, 1 << 20), simulation -> {
+            simulation.waitUntilHealthy();
+            simulation.getActiveCluster().getOperators().forEach(OperatorServer::expectArchive);
+            simulation.runForMs(500);
+
+            sendOrdersBeyondLogBudget(simulation);
+
+            assertThat(simulation.workload.listRefusalReasons())
+                    .as("refusals without an archive")
+                    .isEmpty();
+        });
+    }
+
+    private static void sendOrdersBeyondLogBudget(Simulation simulation) {
+        var order = new OrderRequest().setLimit(1, Side.BUY, 9_900, 1);
+        for (int count = 0; count < 1_000; count++) {
+            simulation.workload.sendOrders(count % 4, order, 20);
+            simulation.runForMs(5);
+        }
     }
 
     /** On separate hosts, an archive learns of a new cluster only from its announcement. */

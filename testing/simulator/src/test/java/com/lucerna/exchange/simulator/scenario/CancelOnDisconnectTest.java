@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -197,6 +198,25 @@ class CancelOnDisconnectTest {
     @Test
     void ordersStayWhileTheGatewaysDiskStalls() {
         assertFillCount(1, simulation -> sellAfterGatewayFault(simulation, GatewayServer::stallDisk, 3_000));
+    }
+
+    /** The order above the bid makes the gateway sync, and so notice the stall before the maker disconnects. */
+    @Test
+    @ExpectedFailure(
+            bug = "r6-k12-silent-gateway-lets-orders-trade",
+            message = "the taker's fills against the maker's bid")
+    void ordersAreCancelledAGracePeriodAfterADisconnectBehindAStalledDisk() {
+        assertFillCount(0, simulation -> {
+            Link makerLink = detachMaker(simulation);
+            Runnable repair = getMakerGateway(simulation).stallDisk();
+            simulation.workload.sendOrders(TAKER_INDEX, new OrderRequest().setLimit(1, Side.SELL, 10_010, 1), 1);
+            simulation.runForMs(1_500);
+            makerLink.close();
+            simulation.runForMs(2_000);
+            sendTakerOrder(simulation);
+            simulation.runForMs(50);
+            repair.run();
+        });
     }
 
     @Test

@@ -34,6 +34,26 @@ class OpenClusterBugTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "r6-console-07-alarm-names-epoch-0", message = "alarms after the restart")
+    void restartWithoutTheRegistryKeepsTheLastRegisteredEpoch() {
+        assertPassesUntraced(SHAPE, simulation -> {
+            simulation.waitUntil(
+                    "a registered checkpoint of epoch 4",
+                    () -> simulation
+                            .getActiveCluster()
+                            .matchesAllReports(report -> report.snapshots().registeredEpoch() >= 4));
+            Runnable endOutage = simulation.environment.registry().startOutage();
+            injectOnAll(simulation, OperatorServer::kill).run();
+            simulation.runForMs(3_000);
+
+            assertThat(getLeader(simulation).createReport().alarms())
+                    .as("alarms after the restart")
+                    .doesNotContain("No checkpoint was registered after epoch=0");
+            endOutage.run();
+        });
+    }
+
+    @Test
     @ExpectedFailure(bug = "r6-k31-lost-successor-stops-trading", message = "acknowledgments after the fault")
     void tradingResumesAfterTheLossOfASealedGreen() {
         assertPassesUntraced(SHAPE, simulation -> {

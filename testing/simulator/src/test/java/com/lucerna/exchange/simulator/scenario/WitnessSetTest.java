@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExclusionNoticeDecoder;
@@ -186,6 +187,22 @@ class WitnessSetTest {
     /** {@code OVERLOADED} would keep a session at this gateway. */
     @Test
     void excludedGatewayRefusesOrdersWithNoMajority() {
+        sendOrdersThroughExcludedGateway(simulation -> assertThat(simulation.workload.listRefusalReasons())
+                .contains(Refusal.NO_MAJORITY)
+                .doesNotContain(Refusal.OVERLOADED));
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-k33-excluded-gateway-cannot-serve-alone",
+            message = "refusals of the only running gateway")
+    void excludedGatewayServesAloneWhileItReachesAMajority() {
+        sendOrdersThroughExcludedGateway(simulation -> assertThat(simulation.workload.listRefusalReasons())
+                .as("refusals of the only running gateway")
+                .isEmpty());
+    }
+
+    private static void sendOrdersThroughExcludedGateway(Consumer<Simulation> assertOutcome) {
         Scripts.assertPassesUntraced(createShape(3), simulation -> {
             simulation.waitUntilHealthy();
             List<Host> gatewayHosts = simulation.listGatewayHosts();
@@ -201,9 +218,7 @@ class WitnessSetTest {
                 simulation.workload.sendOrders(traderIndex, new OrderRequest().setLimit(1, Side.BUY, 9_900, 1), 1);
             }
             simulation.runForMs(1_000);
-            assertThat(simulation.workload.listRefusalReasons())
-                    .contains(Refusal.NO_MAJORITY)
-                    .doesNotContain(Refusal.OVERLOADED);
+            assertOutcome.accept(simulation);
             healClients.run();
             startOthers.run();
         });

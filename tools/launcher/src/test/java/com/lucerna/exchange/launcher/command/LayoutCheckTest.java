@@ -136,6 +136,35 @@ class LayoutCheckTest {
         assertThat(List.of("registry-2", "gateway-1", "gateway-2")).allMatch(this::isRestartAllowed);
     }
 
+    /** The last bundle of a move goes only to the moved server's host, so this host's manifest still suspends that server. */
+    @Test
+    @ExpectedFailure(bug = "r6-ops2-03-finished-move-blocks-restarts", message = "the restart check after the move")
+    void restartIsAllowedAfterAnotherServerHasMoved() throws IOException {
+        Deployment deployment = createDeployment("");
+        startServers(Node.listRegistryServers(deployment));
+        assertThat(isRestartAllowed("registry-2")).isTrue();
+
+        deployment.updateManifest(draft -> draft.suspendedNodes.add("registry-1"));
+
+        assertThat(isRestartAllowed("registry-2"))
+                .as("the restart check after the move")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k53-unauthenticated-confirmations", message = "the archives after the removal")
+    void archiveRemovalNeedsAnAuthenticatedReport() throws IOException {
+        createDeployment(" --archives 127.0.0.1,127.0.0.2");
+        assertRefused(new RemoveArchiveCommand(), "archive-0", "no other running archive");
+        startServer(Node.ofArchive(1), null);
+
+        var _ = catchThrowable(() -> runCommand(new RemoveArchiveCommand(), "archive-0"));
+
+        assertThat(Deployment.load(directory).listArchiveIds())
+                .as("the archives after the removal")
+                .contains(0);
+    }
+
     @Test
     @ExpectedFailure(
             bug = "r6-operations-03-repeated-add-gateway-adds-two",
@@ -231,7 +260,8 @@ class LayoutCheckTest {
                 credentials,
                 metrics,
                 () -> true,
-                () -> "{\"service\": {}, \"isLeader\": false, \"awaitedServers\": [\"gateway-2\"], \"ready\": "
+                () -> "{\"service\": {}, \"isLeader\": false, \"firstPosition\": 1,"
+                        + " \"awaitedServers\": [\"gateway-2\"], \"ready\": "
                         + !unreadyNames.contains(node.getName()) + "}"));
     }
 }

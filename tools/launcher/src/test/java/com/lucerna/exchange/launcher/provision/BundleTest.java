@@ -568,6 +568,26 @@ class BundleTest {
                 .isNull();
     }
 
+    /** The refusal tells the administrator to generate the keys again, so the test does that too. */
+    @Test
+    @ExpectedFailure(bug = "r6-ops2-03-finished-move-blocks-restarts", message = "the refusal of the corrected move")
+    void mistypedAddressOfAMoveCanBeCorrected() {
+        generateKeys("new-host", "gateway-0");
+        NodeMoves mistyped = createGatewayMove("127.0.0.99");
+        mistyped.checkMoves();
+        mistyped.recordMoves(_ -> {});
+        generateKeys("new-host", "gateway-0");
+
+        assertThat(catchThrowable(createGatewayMove("127.0.0.9")::checkMoves))
+                .as("the refusal of the corrected move")
+                .isNull();
+    }
+
+    private NodeMoves createGatewayMove(String host) {
+        return new NodeMoves(
+                new LocalCluster(loadHost("administrator"), true), Map.of(Node.ofGateway(0), host), provisioner);
+    }
+
     /** A registry of b9a7f895 on this host reads the file pinned-keys/registry-0-1 at each handshake with its mirror. */
     @Test
     void bundleWithReplicasKeepsThePinOfTheEarlierMirror() throws IOException {

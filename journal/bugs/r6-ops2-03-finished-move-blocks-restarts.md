@@ -1,0 +1,15 @@
+# After a finished move, the restart check refuses on the other hosts
+
+State: open.
+
+**Found by** a model tester, on real processes. Nothing is lost, and each of the two refusals has a workaround that no message names.
+
+**How it showed.** After a `move-node` of a gateway and a registry replica, every server was `READY`. On the other hosts, `doctor --before-restart` still exited with 1.
+And a `move-node` that was interrupted because of a mistyped address refused the right one with "has the TLS key of the old host", also after the `host keygen` that the message asks for.
+
+**Cause.** The last manifest of a move goes only to the moved hosts, so the others keep the version that suspends them, and `LayoutCheck.checkReadyCount` counts no suspended server.
+The interrupted command has certified the new host's pending key, which `RemoteProvisioner.checkNewKey` then takes for the old host's. `HostKeys.generateKeys` keeps a pending key.
+
+**Workarounds.** Install the last bundles on every host. After a mistyped address, install the wrong bundle on the new host, and then run `host keygen` again.
+
+**Tests.** `LayoutCheckTest.restartIsAllowedAfterAnotherServerHasMoved` and `BundleTest.mistypedAddressOfAMoveCanBeCorrected`, both expected failures.

@@ -1,0 +1,78 @@
+package com.lucerna.exchange.reference;
+
+import static com.lucerna.exchange.reference.ScenarioSupport.AMPLE_CASH;
+import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.MarginMode;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Each account has an isolated long of 10 lots from 100, and places an order of one lot at a stale index. The next price is 70. */
+final class CollateralReleaseBudgetTest {
+    private static final int SELLER_ID = 2;
+
+    /** The position's margin of 100, and the order's of 15. */
+    private static final long EXPECTED_LOSS = convertToCash(115);
+
+    @AutoClose
+    private final ExchangeDriver driver =
+            new ExchangeDriver(new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER));
+
+    @Test
+    void gapTakesNoUnusedCollateralWithinTheBudget() {
+        assertThat(computeMaxLoss(4_096)).isEqualTo(EXPECTED_LOSS);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-clients-lead-20-stale-index-rejects-isolated-order",
+            message = "largest loss of an account")
+    void gapTakesNoUnusedCollateralOfAnyNumberOfAccounts() {
+        assertThat(computeMaxLoss(4_097)).as("largest loss of an account").isEqualTo(EXPECTED_LOSS);
+    }
+
+    private long computeMaxLoss(int accountCount) {
+        var parameters = new MarketParameters(1);
+        driver.createTrader(SELLER_ID, convertToCash(AMPLE_CASH));
+        driver.administerExchange(parameters.encodeCommand());
+        driver.sendCommand(SELLER_ID, Commands.encodePriceReport(Map.of(1, 10_000L)));
+        List<Integer> accountIds = IntStream.range(3, accountCount + 3).boxed().toList();
+        long cash = convertToCash(20_000);
+        for (int accountId : accountIds) {
+            driver.createTrader(accountId, cash);
+            driver.sendCommand(accountId, Commands.encodeMarginMode(1, MarginMode.ISOLATED));
+            placeOrder(SELLER_ID, new OrderRequest(1, Side.SELL, 10, 10_000), OrderStatus.OPEN);
+            placeOrder(accountId, new OrderRequest(1, Side.BUY, 10, 10_000), OrderStatus.FILLED);
+        }
+        parameters.indexTimeoutMs = 1_000;
+        driver.administerExchange(parameters.encodeCommand());
+        driver.advanceTimeWithoutOutage(2_000);
+        accountIds.forEach(
+                accountId -> placeOrder(accountId, new OrderRequest(1, Side.BUY, 1, 6_000), OrderStatus.OPEN));
+
+        driver.sendCommand(SELLER_ID, Commands.encodePriceReport(Map.of(1, 7_000L)));
+        driver.drainPendingWork();
+        return accountIds.stream()
+                .mapToLong(accountId -> cash - driver.queryAccount(accountId).equity())
+                .max()
+                .orElseThrow();
+    }
+
+    private void placeOrder(int accountId, OrderRequest order, OrderStatus expectedStatus) {
+        assertThat(driver.sendCommand(accountId, order.encodeCommand()).status())
+                .isEqualTo(expectedStatus);
+    }
+}
