@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** Two clocks are in dispute only while no operator has a time on which a majority once agreed.
 
+**Failed attempt.** A model tester read that the first version also ended the dispute of two against two of four clocks, since all were known. The middle clocks must now agree too (`LogClockTest.boundsTheTimeByTwoPairsOfClocksThatDisagreeAfterAnOutage`).
+
 **Cost.** None measured. If the running operator's clocks both missed a suspension, its time now decides alone until a third operator returns.
 
 **Test.** `LogClockTest.confirmedTimeOfARunningPeerDecidesBetweenTwoClocksAfterAnOutage`; its two cases with a fast clock fail without the fix.

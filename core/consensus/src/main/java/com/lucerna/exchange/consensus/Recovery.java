@@ -19,9 +19,9 @@ import org.agrona.concurrent.EpochClock;
 final class Recovery {
     /**
      * A server that was declared lost may return with a history of further queries, which must lose against the new one. The clock
-     * times this factor exceeds their terms, gains a step in 16 s on those of an earlier declaration, and stays exact in a double.
+     * times this factor exceeds their terms, gains a step in 16 ms on those of an earlier declaration, and fits until the year 2248.
      */
-    private static final long DECLARED_LOSS_TERM_FACTOR = 1 << 10;
+    private static final long DECLARED_LOSS_TERM_FACTOR = 1 << 20;
 
     private final NodeState state;
     private final Outbox outbox;

@@ -223,7 +223,7 @@ class RecoveryTest {
 
     /** Otherwise the lost node's log would replace the new history on its return, or pass for it. */
     @ParameterizedTest
-    @CsvSource({"0, 0", "1, 0", "3, 60000"})
+    @CsvSource({"0, 0", "1, 0", "3, 60000", "5, 0"})
     void declaredLossTakesATermAboveThoseOfTheAbandonedHistory(int declarationCount, int delayMs) {
         assertDeclarationOutranksAbandonedHistory(declarationCount, delayMs);
     }
@@ -232,11 +232,11 @@ class RecoveryTest {
     @ExpectedFailure(
             bug = "r6-cluster2-02-earlier-declaration-outranks-new-history",
             message = "the term of the new history")
-    void declaredLossOutranksAHistoryWithManyRecentRecoveries() {
-        assertDeclarationOutranksAbandonedHistory(5, 0);
+    void declaredLossWithAClockThatIsBehindOutranksAnEarlierDeclaration() {
+        assertDeclarationOutranksAbandonedHistory(1, -60_000);
     }
 
-    /** The abandoned history has three restarts, and then its declarations. The last rollback follows it after {@code delayMs}. */
+    /** The abandoned history has three restarts, and then its declarations. The last rollback follows it after {@code delayMs}; a negative one steps a clock back. */
     private void assertDeclarationOutranksAbandonedHistory(int declarationCount, int delayMs) {
         cluster.waitUntilConverged();
         MemoryLog followerDisk = cluster.nodes[followerId].log.copyDurableState();
@@ -252,7 +252,8 @@ class RecoveryTest {
                     ? recoverFromOldDisks(followerDisk, laggingDisk)
                     : recoverFromOldDisks(cluster.nodes[followerId].log.copyDurableState(), laggingDisk);
         }
-        cluster.run(delayMs);
+        cluster.run(Math.max(0, delayMs));
+        cluster.nodes[followerId].clockOffsetMs = Math.min(0, delayMs);
 
         assertThat(recoverFromOldDisks(followerDisk, laggingDisk))
                 .as("the term of the new history")

@@ -70,7 +70,7 @@ final class MedianClock {
         }
     }
 
-    /** Returns whether no unknown clock can move the median: all are known, or a majority of all operators agrees. */
+    /** Returns whether the median is certain: a majority of all operators agrees, or all are known and the middle ones agree. */
     boolean isDetermined() {
         int majorityCount = minOffsetsMs.length / 2 + 1;
         for (int index = 0; index + majorityCount <= knownCount; index++) {
@@ -78,7 +78,8 @@ final class MedianClock {
                 return true;
             }
         }
-        return knownCount == minOffsetsMs.length;
+        return knownCount == minOffsetsMs.length
+                && sortedMinOffsetsMs[knownCount / 2] - sortedMinOffsetsMs[(knownCount - 1) / 2] <= 2 * TOLERANCE_MS;
     }
 
     private void sortOffsets() {

@@ -63,6 +63,18 @@ class LogClockTest {
         assertOffsets(0, 0);
     }
 
+    @Test
+    void boundsTheTimeByTwoPairsOfClocksThatDisagreeAfterAnOutage() {
+        clock = new LogClock(0, 4, () -> TRUE_TIME_MS - 20_000, () -> 0);
+        recordPeerTime(clock, 1, TRUE_TIME_MS - 20_000, 0, 0);
+        recordPeerTime(clock, 2, TRUE_TIME_MS, 0, 0);
+        recordPeerTime(clock, 3, TRUE_TIME_MS, 0, 0);
+
+        long timeMs = clock.advanceLogTimeMs(TRUE_TIME_MS - 30_000);
+
+        assertThat(TRUE_TIME_MS).isBetween(timeMs + clock.getEarliestOffsetMs(), timeMs + clock.getLatestOffsetMs());
+    }
+
     @ParameterizedTest(name = "ownError={0} peerError={1}")
     @CsvSource({"3600000, 0", "-3600000, 0", "0, 3600000", "0, -3600000"})
     void confirmedTimeOfARunningPeerDecidesBetweenTwoClocksAfterAnOutage(long ownError, long peerError) {
