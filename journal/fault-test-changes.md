@@ -378,3 +378,16 @@ A model tester read these changes. It found the second weaker, and two changes t
 | `ReportOrderPropertyTest` keeps its test of all balances for version 5. For version 6 it compares losses and bankruptcies, with empty books | Stops and liquidations no longer wait for other markets' reports, so their order in a book follows the reports. This is weaker |
 | Seven tests of `StopAfterOutageScenarioTest`, one of `OutagePriceScenarioTest` and two of `InsuranceCapScenarioTest` run their outage or halt under version 5 | They assert its pause or its haircut at a stale mark. `StaleMarkScenarioTest` has the new outcomes |
 | One test each of `GainHoldScenarioTest` and `InsuranceCapScenarioTest` has a case for each version | Under version 6 the haircut follows the opening of the halted market |
+
+## Clocks, silent gateways and the registry's journal
+
+Model testers read these changes.
+
+| Change | Verdict |
+| --- | --- |
+| `LogClockRestartTest` expects no offset where it expected that of a wrong clock | As strict |
+| `CancelOnDisconnectTest.ordersStayWhileTheGatewayOnlyPauses` sends its taker after the pause | It had required a fill that a power loss must not give. **Weaker:** its wait hid [a bug](bugs/r6-rules2-05-resumed-gateway-counts-as-silent.md), which is fixed and has its own test |
+| `JournalConfirmationTest` declares an operator lost instead of waiving its receipt; `BundleTest` checks the mirror's pin instead of its subject | Not materially weaker |
+| Two tests of `OwnerWalletTest` hand the owners to the registry | They could not see [a stale source](bugs/r6-registry2-03-stale-state-orphans-owner.md), which now has its own test |
+
+Nobody else has read the changes of `JournalGrowthTest`, or the field `isLeader` in the mock status of `LayoutCheckTest`.
