@@ -49,7 +49,6 @@ final class Collusion implements AutoCloseable {
 
     private final boolean actsDuringGrace;
     private final boolean usesQuotes;
-    private final boolean defersStaleDeficits;
     private final Draws draws;
     private final ExchangeDriver driver;
     private final HaircutAuditor haircutAuditor;
@@ -63,7 +62,6 @@ final class Collusion implements AutoCloseable {
     Collusion(long seed, int rulesVersion, boolean actsDuringGrace) {
         this.actsDuringGrace = actsDuringGrace;
         usesQuotes = seed >= MAKER_SEED_OFFSET && rulesVersion >= RulesVersion.V5;
-        defersStaleDeficits = rulesVersion >= RulesVersion.V6;
         draws = new Draws(seed);
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
         executor.setRulesVersion(rulesVersion);
@@ -319,24 +317,32 @@ final class Collusion implements AutoCloseable {
         sendOrders();
     }
 
-    /**
-     * Checks that the part of the fund that cannot be withdrawn covers every negative equity, once no work is pending. If a frozen
-     * mark defers a haircut, the colluders withdraw all that they can, and the check follows the opening of that market.
-     */
+    /** Checks that the part of the fund that cannot be withdrawn covers every negative equity, once no work is pending. */
     void checkDeficits() {
         finishRiskScan();
-        List<Integer> frozenIds = MARKET_IDS.stream()
-                .filter(marketId -> isFrozen(driver.queryMarket(marketId).mode()))
-                .toList();
-        if (defersStaleDeficits && !frozenIds.isEmpty() && computeUncoveredDeficit() > 0) {
+        assertThat(computeUncoveredDeficit())
+                .as(
+                        "deficit total beyond the fund %s",
+                        listFrozenMarketIds().isEmpty() ? "without a frozen market" : "with a frozen market")
+                .isNotPositive();
+    }
+
+    /** If a frozen mark defers a haircut, the colluders withdraw all that they can, and {@link #checkDeficits} follows the opening of that market. */
+    void checkDeficitsAfterReopening() {
+        finishRiskScan();
+        List<Integer> frozenIds = listFrozenMarketIds();
+        if (!frozenIds.isEmpty() && computeUncoveredDeficit() > 0) {
             colluderIds.forEach(this::withdrawMost);
             withdrawAll();
             frozenIds.forEach(this::relistMarket);
-            driver.drainPendingWork();
         }
-        assertThat(computeUncoveredDeficit())
-                .as("deficit total beyond the fund")
-                .isNotPositive();
+        checkDeficits();
+    }
+
+    private List<Integer> listFrozenMarketIds() {
+        return MARKET_IDS.stream()
+                .filter(marketId -> isFrozen(driver.queryMarket(marketId).mode()))
+                .toList();
     }
 
     private long computeUncoveredDeficit() {

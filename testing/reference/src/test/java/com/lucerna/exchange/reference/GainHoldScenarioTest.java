@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -99,20 +100,30 @@ final class GainHoldScenarioTest extends ScenarioSupport {
         assertThat(Stream.of(LAST, B).map(this::getCash)).containsExactly(0L, convertToCash(60_000));
     }
 
-    /** Rules version 5 collects the cover by a haircut, and later ones wait for the price. */
+    @Test
+    @ExpectedFailure(
+            bug = "r6-stale-02-deficit-stays-uncovered-during-halt",
+            message = "cover of the deficit during the halt")
+    void fundKeepsTheCoverOfADeficitWhileItsMarketSettles() {
+        leaveHaltedPosition(79);
+        checkCoverAndSettleMarket();
+    }
+
+    /** Rules version 5 collects the cover by a haircut. */
     @ParameterizedTest
     @CsvSource({RulesVersion.V5 + ", 0", RulesVersion.CURRENT + ", 10000"})
-    void fundKeepsTheCoverOfADeficitWhileItsMarketSettles(int rulesVersion, int fundCash) {
+    void fundKeepsAnExistingCoverWhileItsMarketSettles(int rulesVersion, int fundCash) {
         executor.setRulesVersion(rulesVersion);
         driver.depositCash(FUND, convertToCash(fundCash));
         leaveHaltedPosition(79);
-        assertThat(getCash(FUND)).isEqualTo(convertToCash(10_000));
-        driver.administerExchange(Commands.encodeSettleMarket(2, 10_000));
-        while (executor.hasPendingWork()) {
-            assertThat(driver.queryAccount(FUND).withdrawable()).isZero();
-            driver.executeInputs();
-        }
-        assertThat(getCash(LAST)).isZero();
+        checkCoverAndSettleMarket();
+    }
+
+    @Test
+    void winnerPaysADeficitWithoutCoverWhenItsMarketSettles() {
+        leaveHaltedPosition(79);
+        settleMarketWithoutWithdrawableFund();
+        assertThat(Stream.of(FUND, B).map(this::getCash)).containsExactly(0L, convertToCash(1_200_000));
     }
 
     @Test
@@ -164,6 +175,20 @@ final class GainHoldScenarioTest extends ScenarioSupport {
         reportPrice(2, 98.1);
 
         assertThat(driver.queryAccount(C).withdrawable()).isEqualTo(convertToCash(50_000 - 98.1));
+    }
+
+    private void checkCoverAndSettleMarket() {
+        assertThat(getCash(FUND)).as("cover of the deficit during the halt").isEqualTo(convertToCash(10_000));
+        settleMarketWithoutWithdrawableFund();
+    }
+
+    private void settleMarketWithoutWithdrawableFund() {
+        driver.administerExchange(Commands.encodeSettleMarket(2, 10_000));
+        while (executor.hasPendingWork()) {
+            assertThat(driver.queryAccount(FUND).withdrawable()).isZero();
+            driver.executeInputs();
+        }
+        assertThat(getCash(LAST)).isZero();
     }
 
     /** Leaves LAST with 10,000 lots in the halted market 2, and the equity that remains after market 1 moves. */

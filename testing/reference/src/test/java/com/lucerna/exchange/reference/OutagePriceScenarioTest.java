@@ -125,6 +125,24 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
         assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"OPEN, 70, 0", "HALTED, 70, 0", "OPEN, 100, 1", "HALTED, 100, 1"})
+    void marketWithoutAPriceProtectsUntilItsReport(MarketMode mode, int resumedPrice, int bankruptcyCount) {
+        driver.administerExchange(Commands.encodeMarketMode(2, mode));
+        driver.advanceTime(12_000);
+        driver.advanceTimeWithoutOutage(GRACE_MS - 1);
+        reportPrice(1, 70);
+        driver.advanceTime(1);
+        driver.drainPendingWork();
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+
+        reportPrice(2, resumedPrice);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        driver.drainPendingWork();
+        assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(bankruptcyCount);
+        assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(bankruptcyCount == 0 ? 2_000 : 0));
+    }
+
     /** The runbook recommends cancel-only mode after an outage. */
     @ParameterizedTest
     @CsvSource({"6000, CANCEL_ONLY", "12000, CANCEL_ONLY", "12000, POST_ONLY"})

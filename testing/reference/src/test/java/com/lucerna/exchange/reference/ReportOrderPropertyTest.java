@@ -4,6 +4,7 @@ import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,12 +55,28 @@ final class ReportOrderPropertyTest {
     @ValueSource(ints = {0, 500})
     void orderOfReportsChangesNoBalanceUnderRulesVersion5(int fundCash) {
         rulesVersion = RulesVersion.V5;
+        checkBalancesForEachOrder(fundCash);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-stale-01-report-order-changes-balances", message = "balances and positions of seed=")
+    void orderOfReportsChangesNoBalance() {
+        checkBalancesForEachOrder(/* fundCash= */ 0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-stale-01-report-order-changes-balances", message = "balances and positions of seed=")
+    void orderOfReportsChangesNoBalanceWithAFund() {
+        checkBalancesForEachOrder(/* fundCash= */ 500);
+    }
+
+    private void checkBalancesForEachOrder(int fundCash) {
         hasOrders = true;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             List<String> expectedAccounts = runOutage(seed, fundCash, 0).accounts();
             for (int orderSeed = 1; orderSeed <= ORDER_COUNT; orderSeed++) {
                 assertThat(runOutage(seed, fundCash, orderSeed).accounts())
-                        .as("seed=%d orderSeed=%d", seed, orderSeed)
+                        .as("balances and positions of seed=%d orderSeed=%d", seed, orderSeed)
                         .isEqualTo(expectedAccounts);
             }
         }

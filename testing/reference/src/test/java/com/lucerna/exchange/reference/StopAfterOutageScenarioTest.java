@@ -16,12 +16,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an outage every index is stale, and the markets' first reports arrive in different batches. */
 final class StopAfterOutageScenarioTest extends ScenarioSupport {
     private long stopId;
     private long graceEndTimeMs;
+    private boolean pausesStops;
 
     @BeforeEach
     void openTwoPositionsWithAStop() {
@@ -129,10 +131,10 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(10);
     }
 
-    @ParameterizedTest(name = "isOutage={0}")
-    @ValueSource(booleans = {false, true})
-    void partialFillWaitsOnlyForAGracePeriod(boolean isOutage) {
-        executor.setRulesVersion(isOutage ? RulesVersion.V5 : RulesVersion.CURRENT);
+    @ParameterizedTest(name = "rulesVersion={0} isOutage={1}")
+    @CsvSource({RulesVersion.V5 + ", true", RulesVersion.CURRENT + ", false", RulesVersion.CURRENT + ", true"})
+    void partialFillWaitsOnlyForAGracePeriod(int rulesVersion, boolean isOutage) {
+        selectRulesVersion(rulesVersion);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterGap(isOutage);
         finishGracePeriod(98);
@@ -156,10 +158,15 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(10);
     }
 
-    @ParameterizedTest(name = "isRetriedWhileStale={0}")
-    @ValueSource(booleans = {false, true})
-    void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFill(boolean isRetriedWhileStale) {
-        executor.setRulesVersion(RulesVersion.V5);
+    @ParameterizedTest(name = "rulesVersion={0} isRetriedWhileStale={1}")
+    @CsvSource({
+        RulesVersion.V5 + ", false",
+        RulesVersion.V5 + ", true",
+        RulesVersion.CURRENT + ", false",
+        RulesVersion.CURRENT + ", true"
+    })
+    void secondGapInThePricesDoesNotExtendTheDeferralOfAPartialFill(int rulesVersion, boolean isRetriedWhileStale) {
+        selectRulesVersion(rulesVersion);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.advanceTimeWithoutOutage(11_000);
@@ -183,9 +190,10 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(10);
     }
 
-    @Test
-    void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFill() {
-        executor.setRulesVersion(RulesVersion.V5);
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void reopeningTheMarketDoesNotExtendTheDeferralOfAPartialFill(int rulesVersion) {
+        selectRulesVersion(rulesVersion);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
@@ -196,26 +204,28 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertStopFillsInTwoParts();
     }
 
-    @Test
-    void stopFillsInPartAtAReopeningAfterTheGracePeriod() {
-        executor.setRulesVersion(RulesVersion.V5);
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void stopFillsInPartAtAReopeningAfterTheGracePeriod(int rulesVersion) {
+        selectRulesVersion(rulesVersion);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.HALTED));
         finishGracePeriod(98);
-        assertThat(getPositionLots(A)).isEqualTo(100);
+        assertThat(getPositionLots(A)).isEqualTo(pausesStops ? 100 : 10);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
 
         assertStopFillsInTwoParts();
     }
 
-    @Test
-    void stopFillsInPartAtTheFirstPriceAfterTheGracePeriod() {
-        executor.setRulesVersion(RulesVersion.V5);
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void stopFillsInPartAtTheFirstPriceAfterTheGracePeriod(int rulesVersion) {
+        selectRulesVersion(rulesVersion);
         placeOrder(B, Side.BUY, 90, 98.5);
         reportFirstMarketAfterOutage();
         driver.advanceTimeWithoutOutage(31_000);
-        assertThat(getPositionLots(A)).isEqualTo(100);
+        assertThat(getPositionLots(A)).isEqualTo(pausesStops ? 100 : 10);
         reportPrice(1, 98);
 
         assertStopFillsInTwoParts();
@@ -282,10 +292,10 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(driver.queryExchange().liquidationCount()).isZero();
     }
 
-    @ParameterizedTest(name = "isOutage={0}")
-    @ValueSource(booleans = {false, true})
-    void stopFillsInPartBeforeALiquidation(boolean isOutage) {
-        executor.setRulesVersion(isOutage ? RulesVersion.V5 : RulesVersion.CURRENT);
+    @ParameterizedTest(name = "rulesVersion={0} isOutage={1}")
+    @CsvSource({RulesVersion.V5 + ", true", RulesVersion.CURRENT + ", false", RulesVersion.CURRENT + ", true"})
+    void stopFillsInPartBeforeALiquidation(int rulesVersion, boolean isOutage) {
+        selectRulesVersion(rulesVersion);
         reportFirstMarketAfterGap(isOutage);
         assertThat(getPositionLots(A)).isEqualTo(100);
         driver.sendCommand(B, Commands.encodeMassCancel(1, SideFilter.BOTH));
@@ -318,7 +328,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
     @ValueSource(booleans = {false, true})
     void deferredStopTakesOnlyABidAtTheIndexWhileTheOtherMarketIsStale(boolean isOutage) {
         reportFirstMarketAfterGap(isOutage);
-        finishGracePeriod(98);
+        finishGracePeriod(98, /* expectedLots= */ 100);
         driver.advanceTimeWithoutOutage(6_000);
         reportPrice(1, 98);
         assertThat(getPositionLots(A)).isEqualTo(100);
@@ -376,19 +386,21 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(100);
     }
 
-    @ParameterizedTest(name = "isOutage={0}")
-    @ValueSource(booleans = {false, true})
-    void retriesAreSlicedAndFollowTheStopOfAnotherAccount(boolean isOutage) {
-        executor.setRulesVersion(isOutage ? RulesVersion.V5 : RulesVersion.CURRENT);
+    @ParameterizedTest(name = "rulesVersion={0} isOutage={1}")
+    @CsvSource({RulesVersion.V5 + ", true", RulesVersion.CURRENT + ", false", RulesVersion.CURRENT + ", true"})
+    void retriesAreSlicedAndFollowTheStopOfAnotherAccount(int rulesVersion, boolean isOutage) {
+        selectRulesVersion(rulesVersion);
         createAmpleTraders(C);
         executeTrade(C, B, 1, 100);
         placeSellStop(C, 1, 97.95);
         IntStream.range(0, 99).forEach(_ -> placeSellStop(A, 100, 99));
         reportFirstMarketAfterGap(isOutage);
         if (isOutage) {
-            // All stops wait for an open market's report. A halted market delays only those of its holders.
+            // Under rules version 5 all stops wait for an open market's report, and a halted market delays only those
+            // of its holders. Later versions still have slices of A's stops pending.
             reportPrice(1, 97.95);
             assertThat(getPositionLots(C)).isOne();
+            assertThat(pausesStops || executor.hasPendingWork()).isTrue();
             reportPrice(1, 98);
             driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
         }
@@ -396,8 +408,8 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         reportPrice(1, 97.95);
 
         assertThat(getPositionLots(C)).isZero();
-        // A retry during a grace period takes no step.
-        assertThat(driver.drainPendingWork()).isEqualTo(isOutage ? 3 : 4);
+        // Under rules version 5 a retry during a grace period takes no step.
+        assertThat(driver.drainPendingWork()).isEqualTo(pausesStops ? 3 : 4);
         assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(100);
     }
 
@@ -409,6 +421,11 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
 
         assertThat(takeCancelReasons()).doesNotContain(OrderReason.MARGIN);
         assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+    }
+
+    private void selectRulesVersion(int rulesVersion) {
+        executor.setRulesVersion(rulesVersion);
+        pausesStops = rulesVersion == RulesVersion.V5;
     }
 
     private void reportFirstMarketAfterOutage() {
@@ -425,12 +442,17 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         reportPrice(1, 98);
     }
 
-    /** Checks that the stop waits until the last millisecond of the grace period, if there is one, and ends that period. */
+    /** Rules version 5 pauses the stop during the grace period. Later versions fill 90 of its lots at once. */
     private void finishGracePeriod(double price) {
+        finishGracePeriod(price, pausesStops ? 100 : 10);
+    }
+
+    /** Checks A's position in the last millisecond of the grace period, if there is one, and ends that period. */
+    private void finishGracePeriod(double price, long expectedLots) {
         if (graceEndTimeMs != 0) {
             driver.advanceTimeWithoutOutage(graceEndTimeMs - 1 - driver.getTimeMs());
             reportPrice(1, price);
-            assertThat(getPositionLots(A)).isEqualTo(100);
+            assertThat(getPositionLots(A)).isEqualTo(expectedLots);
             driver.advanceTime(1);
         }
     }

@@ -1,0 +1,139 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
+import com.lucerna.exchange.protocol.sbe.BalanceReason;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Who pays a deficit, and when, while a mark is stale. The fund has 2,000, so each of three markets may draw 1,000. */
+final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
+    private static final int FUND = Limits.INSURANCE_ACCOUNT_ID;
+    private static final int HEDGER = 6;
+    private static final int LOSER = 7;
+
+    @BeforeEach
+    void fundAccounts() {
+        driver.administerExchange(new MarketParameters(2).encodeCommand(), new MarketParameters(3).encodeCommand());
+        reportPrice(2, 100);
+        reportPrice(3, 100);
+        driver.depositCash(FUND, convertToCash(2_000));
+        createTrader(A, 1_000);
+        createAmpleTraders(B, C, D);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-rules2-06-provisional-deficit-cuts-bystander", message = "haircut of the bystander")
+    void deficitThatNeverExistedChangesNoPayerOfAnotherMarketsGap() {
+        gapBesideAHedge(MarketMode.HALTED);
+        checkPayersOfTheGap();
+    }
+
+    @Test
+    void hedgeInOpenMarketsChangesNoPayerOfAnotherMarketsGap() {
+        gapBesideAHedge(MarketMode.OPEN);
+        checkPayersOfTheGap();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-stale-02-deficit-stays-uncovered-during-halt", message = "haircut during the halt")
+    void deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld() {
+        bankruptInHaltedMarket();
+        assertThat(takeHaircutTotal()).as("haircut during the halt").isEqualTo(convertToCash(500));
+        reportPrice(2, 101);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-stale-02-deficit-stays-uncovered-during-halt", message = "fund after the payment")
+    void returnToRulesVersion4PaysAnOpenClaim() {
+        bankruptInHaltedMarket();
+        executor.setRulesVersion(RulesVersion.V4);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 500);
+        assertThatThrownBy(() -> driver.administerExchange(Commands.encodeInsuranceCap(1, 86_400_000)))
+                .hasMessageContaining("MALFORMED");
+    }
+
+    /** The scan does not wait for the price of market 2, so B pays its haircut before its fee of 4,000 there. */
+    @Test
+    void gainIsCutBeforeItIsSpentOnFeesInAMarketWithoutAPrice() {
+        var otherParameters = new MarketParameters(2);
+        otherParameters.takerFeePpm = 10_000;
+        driver.administerExchange(otherParameters.encodeCommand());
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(2, B, D, 1, 100);
+        driver.advanceTime(6_000);
+        reportPrice(1, 60);
+        executeTrade(2, B, D, 4_000, 100);
+        reportPrice(2, 100);
+
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
+        assertThat(getCash(Limits.FEE_ACCOUNT_ID)).isEqualTo(convertToCash(4_001));
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 4_000 - 2_000 - 4_001));
+    }
+
+    /**
+     * HEDGER is long in market 1 against the bystander B, and short in market 2 against C. Both indexes fall by 30%. Then a gap in
+     * market 3 leaves LOSER with a deficit of 4,000, and D with a gain of 6,000.
+     */
+    private void gapBesideAHedge(MarketMode hedgeMode) {
+        createTrader(HEDGER, 4_000);
+        createTrader(LOSER, 2_000);
+        executeTrade(1, HEDGER, B, 200, 100);
+        executeTrade(2, C, HEDGER, 200, 100);
+        executeTrade(3, LOSER, D, 200, 100);
+        driver.administerExchange(Commands.encodeMarketMode(2, hedgeMode));
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, 7_000L, 2, 7_000L)));
+        driver.drainPendingWork();
+        reportPrice(3, 70);
+        driver.drainPendingWork();
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        driver.drainPendingWork();
+    }
+
+    private void checkPayersOfTheGap() {
+        assertThat(driver.queryAccount(HEDGER).equity()).isEqualTo(convertToCash(4_000));
+        assertThat(convertToCash(AMPLE_CASH + 6_000) - driver.queryAccount(B).equity())
+                .as("haircut of the bystander")
+                .isZero();
+        assertThat(Stream.of(FUND, LOSER, D).map(this::getCash))
+                .containsExactly(convertToCash(1_000), 0L, convertToCash(AMPLE_CASH + 3_000));
+    }
+
+    /** Leaves A with a deficit of 1,500 from funding. */
+    private void bankruptInHaltedMarket() {
+        executeTrade(A, B, 100, 100);
+        var funding = Commands.encodeSettleFunding(1, 50_000_000);
+        driver.administerExchange(
+                Commands.encodeMarketMode(1, MarketMode.HALTED), funding, funding, funding, funding, funding);
+        driver.drainPendingWork();
+    }
+
+    private void checkOutcome(int fundCash, int haircut) {
+        driver.drainPendingWork();
+        assertThat(driver.queryAccount(A).equity()).isZero();
+        assertThat(getCash(FUND)).as("fund after the payment").isEqualTo(convertToCash(fundCash));
+        assertThat(takeHaircutTotal()).isEqualTo(convertToCash(haircut));
+    }
+
+    private long takeHaircutTotal() {
+        return takeMessages(BalanceEventDecoder.class).stream()
+                .filter(event -> event.reason() == BalanceReason.HAIRCUT)
+                .mapToLong(event -> -event.amount())
+                .sum();
+    }
+}
