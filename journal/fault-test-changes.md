@@ -372,12 +372,20 @@ A model tester read these changes. It found the second weaker, and two changes t
 
 ## Stale marks under rules version 6
 
-| Change | Reason |
-| --- | --- |
-| If a frozen market leaves a deficit uncovered, `Collusion.checkDeficits` lets the colluders withdraw, opens that market, and then makes the same check | No haircut follows from a stale mark any more |
-| `ReportOrderPropertyTest` keeps its test of all balances for version 5. For version 6 it compares losses and bankruptcies, with empty books | Stops and liquidations no longer wait for other markets' reports, so their order in a book follows the reports. This is weaker |
-| Seven tests of `StopAfterOutageScenarioTest`, one of `OutagePriceScenarioTest` and two of `InsuranceCapScenarioTest` run their outage or halt under version 5 | They assert its pause or its haircut at a stale mark. `StaleMarkScenarioTest` has the new outcomes |
-| One test each of `GainHoldScenarioTest` and `InsuranceCapScenarioTest` has a case for each version | Under version 6 the haircut follows the opening of the halted market |
+The change weakened these tests. A model that wrote none of them ran each original under version 6.
+
+| Original test | Under version 6 | Verdict | Present state |
+| --- | --- | --- | --- |
+| `ReportOrderPropertyTest.orderOfReportsChangesNoBalance` | Fails at seed 0 | A promised outcome, now an [open bug](bugs/r6-stale-01-report-order-changes-balances.md) | Two expected failures, with and without a fund. It passes under version 5. The comparison of losses with empty books is an additional test |
+| `Collusion.checkDeficits`, in three searches of `CollusionTest` | All three fail | A promised outcome, now an [open bug](bugs/r6-stale-02-deficit-stays-uncovered-during-halt.md) | The check is the original again, in three expected failures. The same searches pass with `checkDeficitsAfterReopening` |
+| `GainHoldScenarioTest.fundKeepsTheCoverOfADeficitWhileItsMarketSettles` | Fails: the fund has 0 instead of 10,000 | The same bug | An expected failure. It passes under version 5, and with a deposited cover. `winnerPaysADeficitWithoutCoverWhenItsMarketSettles` checks the end of its history |
+| `InsuranceCapScenarioTest.deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld` | Fails: no haircut during the halt | The same bug | An expected failure in `ProvisionalDeficitScenarioTest`. Its passing case for version 6 has the same haircut after the opening |
+| `InsuranceCapScenarioTest.returnToRulesVersion4PaysAnOpenClaim` | Fails: the fund pays 500 beyond its cap | The same bug | An expected failure in `ProvisionalDeficitScenarioTest`. It passes from version 5 |
+| `InsuranceCapScenarioTest.depositOfTheDebtorReturnsTheDraw` | Passes | A promised outcome | It runs wholly under each version |
+| `InsuranceCapScenarioTest.gainThatWasSpentOnFeesIsTakenFromTheFeeAccount` | The fund and the haircut are the same, but the winner pays before its fee | Only the pause | Kept for version 5. `ProvisionalDeficitScenarioTest.gainIsCutBeforeItIsSpentOnFeesInAMarketWithoutAPrice` runs its history under version 6 |
+| Six tests of partial fills in `StopAfterOutageScenarioTest` | The stop fills 90 lots at once | Only the pause | Each history runs under both versions, with the same final assertions. Under version 6 the fill must not wait |
+| `StopAfterOutageScenarioTest.retriesAreSlicedAndFollowTheStopOfAnotherAccount` | The retries take 4 batches, as without an outage, instead of 3 | Only the pause | It runs under both versions, and only that count differs |
+| `OutagePriceScenarioTest.marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod` | The hedged account is not bankrupted | Only the pause, whose end was [a bug](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | Kept for version 5. `marketWithoutAPriceProtectsUntilItsReport` runs its history under version 6, with a hedge that holds and one that fails |
 
 ## Clocks, silent gateways and the registry's journal
 
