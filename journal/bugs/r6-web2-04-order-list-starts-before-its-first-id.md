@@ -1,6 +1,6 @@
 # `allOrders` from an `orderId` starts with an earlier liquidation
 
-State: fixed, except for a cursor that is an order's id plus 1.
+State: open if `orderId` is the previous order's id plus 1, and otherwise fixed.
 
 **Found by** a model tester. It was a regression of listing liquidations as orders.
 
@@ -10,6 +10,6 @@ State: fixed, except for a cursor that is an order's id plus 1.
 
 **Fix.** If `orderId` names an order and cannot be such a cursor, the list starts at that order.
 
-**What remains.** `orderId=479` still lists the liquidation. That call is the same for a client that has not seen it, which would otherwise never get it. The manual says to continue from the last row's id, also a negative one.
+**Open.** `orderId=479` still starts with the liquidation, also if 479 is the next order, as in the tester's script on an idle exchange. That call is the same for a client that has not seen it, which would otherwise never get it. The manual says to continue from the last row's id, also a negative one.
 
-**Test.** The cases with `orderId=40` of `HistoryCallTest.mergesForcedOrdersIntoEveryPage`.
+**Test.** The cases with `orderId=40` of `HistoryCallTest.mergesForcedOrdersIntoEveryPage`. `startsAtAnOrderWhoseIdFollowsThePreviousOrdersId` is expected to fail.

@@ -35,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.AutoClose;
@@ -373,14 +374,30 @@ class HistoryCallTest {
                 .containsExactly(Long.toString(orderId));
     }
 
+    @Test
+    @ExpectedFailure(bug = "r6-web2-04-order-list-starts-before-its-first-id", message = "first row from orderId=11")
+    void startsAtAnOrderWhoseIdFollowsThePreviousOrdersId() throws IOException {
+        setArchiveWithLiquidations(rowId -> rowId == 40 ? 11 : rowId);
+
+        assertThat(getBody(sendRead("v1/allOrders", "orderId=11&limit=1")).findValuesAsString("orderId"))
+                .as("first row from orderId=11")
+                .containsExactly("11");
+    }
+
     /** The orders 10, 40 and 50, and the liquidations 20, 30 and 60. */
     private void setArchiveWithLiquidations() {
+        setArchiveWithLiquidations(LongUnaryOperator.identity());
+    }
+
+    /** {@code orderIdMapper} returns the id of the order that was created at a time. */
+    private void setArchiveWithLiquidations(LongUnaryOperator orderIdMapper) {
         List<Long> tradeIds = List.of(20L, 30L, 60L);
         setArchive(
                 query -> new Selection((query.kind() == HistoryKind.FILLS ? tradeIds : List.of(10L, 40L, 50L))
                         .stream()
-                                .filter(id ->
-                                        id >= Math.max(query.fromId(), query.fromTimeMs()) && id <= query.toTimeMs())
+                                .filter(id -> orderIdMapper.applyAsLong(id) >= query.fromId()
+                                        && id >= query.fromTimeMs()
+                                        && id <= query.toTimeMs())
                                 .toArray(Long[]::new)),
                 (rowId, writer) -> tradeIds.contains(rowId)
                         ? writer.begin(new FillEventEncoder())
@@ -391,7 +408,7 @@ class HistoryCallTest {
                                 .priceTicks(5)
                                 .lots(1)
                                 .timeMs(rowId)
-                        : encodeFilledOrder(1, rowId, rowId, writer));
+                        : encodeFilledOrder(1, orderIdMapper.applyAsLong(rowId), rowId, writer));
     }
 
     /** Three rows share each millisecond, so a page of 1,000 would end within one. */
