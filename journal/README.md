@@ -8,71 +8,58 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | Id | State | Bug |
 | --- | --- | --- |
 | [r6-audit-01-slow-transfer-with-four-clusters](bugs/r6-audit-01-slow-transfer-with-four-clusters.md) | open | A leader that is cut off from the gateways hands over too slowly |
-| [r6-clients-lead-01-untradable-stop-steers-mark](bugs/r6-clients-lead-01-untradable-stop-steers-mark.md) | open | A fired stop that may not trade steers the mark, and rejects quotes |
-| [r6-clients-lead-11-trailing-stop-has-two-trigger-prices](bugs/r6-clients-lead-11-trailing-stop-has-two-trigger-prices.md) | open | A trailing stop has two trigger prices |
-| [r6-clients-lead-14-cancelled-order-lacks-update-time](bugs/r6-clients-lead-14-cancelled-order-lacks-update-time.md) | open | Directly after a mass cancel, an order has no `updateTime` |
-| [r6-clients-lead-19-pipelined-read-sees-later-cancel](bugs/r6-clients-lead-19-pipelined-read-sees-later-cancel.md) | open | A pipelined read reflects a cancel that was sent after it |
 | [r6-clients-lead-20-stale-index-rejects-isolated-order](bugs/r6-clients-lead-20-stale-index-rejects-isolated-order.md) | open | With a stale index, an isolated order is rejected whatever the cash |
+| [r6-cluster2-01-restarted-standby-awaits-excluded-gateway](bugs/r6-cluster2-01-restarted-standby-awaits-excluded-gateway.md) | open | After a site's loss, one restart of a new operator blocks the upgrade |
+| [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | open | An abandoned history with two declarations outranks the new one |
 | [r6-console-02-stopped-standby-is-loading](bugs/r6-console-02-stopped-standby-is-loading.md) | open | A stopped standby has the stage `LOADING` |
 | [r6-console-03-standby-on-vacated-host](bugs/r6-console-03-standby-on-vacated-host.md) | open | `upgrade start` on one machine uses a vacated host |
 | [r6-console-04-registry-outage-is-understated](bugs/r6-console-04-registry-outage-is-understated.md) | open | The console understates an outage of the registry |
 | [r6-console-05-stale-lag-and-age](bugs/r6-console-05-stale-lag-and-age.md) | open | The console shows an outdated archive lag, and no age of checkpoints |
-| [r6-console-06-stalled-leader-blames-archive](bugs/r6-console-06-stalled-leader-blames-archive.md) | open | A follower blames the archive for the leader's stalled engine |
-| [r6-engine-lead-06-haircut-of-hedged-isolated-account](bugs/r6-engine-lead-06-haircut-of-hedged-isolated-account.md) | open | A haircut cuts an isolated gain that a loss elsewhere offsets |
+| [r6-console-07-alarm-names-epoch-0](bugs/r6-console-07-alarm-names-epoch-0.md) | open | After a restart with the registry down, an alarm names epoch 0 |
+| [r6-engine-lead-08-trimming-has-no-budget](bugs/r6-engine-lead-08-trimming-has-no-budget.md) | open | Removals of reduce-only and tied orders have no budget |
 | [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | open | A return to earlier rules forgets transfer ids |
-| [r6-ids-03-reload-hides-pending-request](bugs/r6-ids-03-reload-hides-pending-request.md) | open | With a second tab open, a reload hides a pending request |
-| [r6-ids-04-resent-cancel-gets-timestamp-error](bugs/r6-ids-04-resent-cancel-gets-timestamp-error.md) | open | A resent cancel gets -1021 although it succeeded |
-| [r6-ids-05-watched-position-survives-liquidation](bugs/r6-ids-05-watched-position-survives-liquidation.md) | open | CCXT's `watchPositions` keeps a position that a liquidation has closed |
-| [r6-ids-lead-paused-withdrawal-is-stale](bugs/r6-ids-lead-paused-withdrawal-is-stale.md) | open | "Send again" cannot execute a paused withdrawal |
 | [r6-k04-stale-mark-liquidates-hedged-account](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | open | A mark from before an outage liquidates a hedged account |
-| [r6-k06-haircut-in-another-market](bugs/r6-k06-haircut-in-another-market.md) | open | A gain in another market is cut while half of the fund remains |
 | [r6-k07-deposit-repeats-after-accept-loss](bugs/r6-k07-deposit-repeats-after-accept-loss.md) | open | A deposit executed twice after `registry --accept-loss` |
-| [r6-k08-lost-owner-cannot-deposit](bugs/r6-k08-lost-owner-cannot-deposit.md) | open | An owner whose first funding was lost could never deposit again |
-| [r6-k13-missing-price-delays-all-stops](bugs/r6-k13-missing-price-delays-all-stops.md) | open | One missing price delays all markets' stops |
+| [r6-k11-late-retry-moves-cash-again](bugs/r6-k11-late-retry-moves-cash-again.md) | open | A withdrawal or transfer executes again after 10 minutes |
+| [r6-k12-silent-gateway-lets-orders-trade](bugs/r6-k12-silent-gateway-lets-orders-trade.md) | open | Orders trade for 5 s after their gateway loses power |
 | [r6-k14-fast-clock-fires-dead-man-switch](bugs/r6-k14-fast-clock-fires-dead-man-switch.md) | open | One fast clock of two fires a dead-man switch early |
 | [r6-k15-stop-misses-price-within-batch](bugs/r6-k15-stop-misses-price-within-batch.md) | open | A stop misses a price that returns within one batch |
-| [r6-k20-gap-although-another-operator-has-the-events](bugs/r6-k20-gap-although-another-operator-has-the-events.md) | open | A feed has a gap although another operator has the events |
 | [r6-k22-resent-cancel-reports-failure](bugs/r6-k22-resent-cancel-reports-failure.md) | open | A resent cancel reports -2011 although it cancelled the order |
-| [r6-k23-ticker-covers-less](bugs/r6-k23-ticker-covers-less.md) | open | The 24-hour ticker covers less than a day without a mark |
-| [r6-k25-clock-step-blocks-the-book](bugs/r6-k25-clock-step-blocks-the-book.md) | open | An unconfirmed clock step blocks the book |
 | [r6-k26-ccxt-differences](bugs/r6-k26-ccxt-differences.md) | open | CCXT misses rows, merges liquidations and overstates the maintenance margin |
-| [r6-k27-cut-off-operator-raises-critical-alarm](bugs/r6-k27-cut-off-operator-raises-critical-alarm.md) | open | A cut-off operator raises the critical alarm of a false checkpoint |
 | [r6-k30-exception-outside-a-request](bugs/r6-k30-exception-outside-a-request.md) | open | An engine exception outside a request stops trading until a new build |
 | [r6-k31-lost-successor-stops-trading](bugs/r6-k31-lost-successor-stops-trading.md) | open | Losing the new cluster's majority at the end of a handoff stops trading |
+| [r6-k32-restarted-majority-awaits-missing-gateway](bugs/r6-k32-restarted-majority-awaits-missing-gateway.md) | open | A restarted majority waits for a missing gateway |
+| [r6-k33-excluded-gateway-cannot-serve-alone](bugs/r6-k33-excluded-gateway-cannot-serve-alone.md) | open | An excluded gateway refuses orders while it is the only one that runs |
 | [r6-k36-handoff-aborts-on-busy-cpus](bugs/r6-k36-handoff-aborts-on-busy-cpus.md) | open | A handoff aborts on busy CPUs |
-| [r6-k38-replica-has-subject-of-mirror](bugs/r6-k38-replica-has-subject-of-mirror.md) | open | An upgrade from b9a7f895 can stop settlement on a shared registry host |
 | [r6-k39-descriptor-limit-leaves-clients-waiting](bugs/r6-k39-descriptor-limit-leaves-clients-waiting.md) | open | At a gateway's limit of open files, new clients wait without an answer |
 | [r6-k41-reconnect-storm](bugs/r6-k41-reconnect-storm.md) | open | A reconnect storm takes over 10 s and harms other clients |
 | [r6-k45-trader-blocks-return-to-rules-4](bugs/r6-k45-trader-blocks-return-to-rules-4.md) | open | Any trader can block a return to rules version 4 |
-| [r6-k46-journal-is-never-truncated](bugs/r6-k46-journal-is-never-truncated.md) | open | The registry's journal is never truncated |
 | [r6-k47-index-rebuild-refuses-reads](bugs/r6-k47-index-rebuild-refuses-reads.md) | open | An archive refuses history reads while its index trails |
 | [r6-k48-slow-leader](bugs/r6-k48-slow-leader.md) | open | A capped leader causes refusals, and a long silence slows the next failover |
 | [r6-k53-unauthenticated-confirmations](bugs/r6-k53-unauthenticated-confirmations.md) | open | `move-node` and `declare-lost` trust the status port |
-| [r6-k57-one-owner-exhausts-account-ids](bugs/r6-k57-one-owner-exhausts-account-ids.md) | open | One funded owner can use up the account ids |
 | [r6-k57-rate-limit-multiplies-by-gateways](bugs/r6-k57-rate-limit-multiplies-by-gateways.md) | open | An owner gets its rate limit at each gateway |
-| [r6-late-03-waiver-pays-claim-twice](bugs/r6-late-03-waiver-pays-claim-twice.md) | open | After the restore of a majority, a registry on an old disk pays a claim twice |
 | [r6-ledger-03-faucet-request-exhausts-supply](bugs/r6-ledger-03-faucet-request-exhausts-supply.md) | open | One unsigned funding took a faucet exchange's whole supply |
 | [r6-ledger-08-retention-makes-empty-lists-errors](bugs/r6-ledger-08-retention-makes-empty-lists-errors.md) | open | With a retention, an empty list is an error although nothing has expired |
+| [r6-ledger-lead-05-client-cannot-reach-the-leader](bugs/r6-ledger-lead-05-client-cannot-reach-the-leader.md) | open | A client that reaches only the registry's followers is refused |
 | [r6-operations-03-repeated-add-gateway-adds-two](bugs/r6-operations-03-repeated-add-gateway-adds-two.md) | open | Repeating an interrupted `add-gateway` can add a second gateway |
 | [r6-operations-06-outdated-bundle-reverts-settings](bugs/r6-operations-06-outdated-bundle-reverts-settings.md) | open | `host install` accepts an outdated bundle, and reverts `settings.toml` |
 | [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | open | A return to rules version 4 resets the insurance cap |
 | [r6-ops-06-no-restart-after-going-back](bugs/r6-ops-06-no-restart-after-going-back.md) | open | After going back on one machine, `cluster up` starts the wrong release |
 | [r6-ops-07-rebuilt-administrator-loses-move](bugs/r6-ops-07-rebuilt-administrator-loses-move.md) | open | Rebuilding the administrator's directory undoes the end of a move |
-| [r6-record-05-filled-order-does-not-exist](bugs/r6-record-05-filled-order-does-not-exist.md) | open | A filled order "does not exist" while only an archive with a new disk runs |
-| [r6-record-lead-01-disconnect-refuses-orders-at-distant-sites](bugs/r6-record-lead-01-disconnect-refuses-orders-at-distant-sites.md) | open | Between distant sites, a disconnect makes a gateway refuse others' orders |
+| [r6-ops2-03-finished-move-blocks-restarts](bugs/r6-ops2-03-finished-move-blocks-restarts.md) | open | After a finished move, the restart check refuses on the other hosts |
 | [r6-record-lead-02-no-upgrade-at-distant-sites](bugs/r6-record-lead-02-no-upgrade-at-distant-sites.md) | open | Between sites that are 100 ms apart, every upgrade aborts |
-| [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | open | While one site is lost, a new cluster never recovers |
-| [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Eleven rejections defeat the search for margin waivers |
-| [r6-reports-02-isolated-funding-omits-position](bugs/r6-reports-02-isolated-funding-omits-position.md) | open | The user data stream omits an isolated position that pays funding |
+| [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Rejections defeat the search for margin waivers |
 | [r6-reports-05-edited-shard-count-ignored](bugs/r6-reports-05-edited-shard-count-ignored.md) | open | A gateway ignores an edited `shard_count` |
-| [r6-review-13-manifest-version-before-revocation](bugs/r6-review-13-manifest-version-before-revocation.md) | open | A registry replica reports a manifest before it applies its revocations |
-| [r6-review-13-revoked-keys-are-unbounded](bugs/r6-review-13-revoked-keys-are-unbounded.md) | open | The lists of revoked keys have no practical bound |
-| [r6-rules-04-cancel-during-stale-index-keeps-margin](bugs/r6-rules-04-cancel-during-stale-index-keeps-margin.md) | open | An isolated order that is cancelled at a stale index loses its margin in the next gap |
-| [r6-sdk-book-callback-misses-failure](bugs/r6-sdk-book-callback-misses-failure.md) | open | A `watchBook` callback is not told when its market data session fails |
+| [r6-rules2-02-awaited-haircut-lets-winner-shift-gain](bugs/r6-rules2-02-awaited-haircut-lets-winner-shift-gain.md) | open | A small halted position delays a winner's whole haircut |
+| [r6-rules2-03-halt-gives-deficit-without-gap](bugs/r6-rules2-03-halt-gives-deficit-without-gap.md) | open | During a halt, one owner of opposite hedges gains from a move without a gap |
+| [r6-rules2-06-provisional-deficit-cuts-bystander](bugs/r6-rules2-06-provisional-deficit-cuts-bystander.md) | open | A deficit that never existed empties the fund and cuts another market's winner |
 | [r6-sessions-reserved-connections-fill-a-shard](bugs/r6-sessions-reserved-connections-fill-a-shard.md) | open | 1,024 owners with 32 connections each fill a shard |
-| [r6-sessions-revoked-keys-use-up-the-quota](bugs/r6-sessions-revoked-keys-use-up-the-quota.md) | open | An owner key can create only 256 keys in its lifetime |
+| [r6-stale-01-report-order-changes-balances](bugs/r6-stale-01-report-order-changes-balances.md) | open | After an outage, the order of the first reports changes balances |
+| [r6-stale-02-deficit-stays-uncovered-during-halt](bugs/r6-stale-02-deficit-stays-uncovered-during-halt.md) | open | A deficit stays uncovered while its account has a position in a halted market |
 | [r6-stress-lead-4-web-streams-delay-cancels](bugs/r6-stress-lead-4-web-streams-delay-cancels.md) | open | One owner's 400 user data streams delay another's REST cancel |
-| [r6-user-03-liquidation-missing-from-orders](bugs/r6-user-03-liquidation-missing-from-orders.md) | open | The order history omits liquidations |
+| [r6-web2-01-resent-cancel-all-executes-twice](bugs/r6-web2-01-resent-cancel-all-executes-twice.md) | open | A resent cancel-all executes twice, and cancels later orders |
+| [r6-web2-04-order-list-starts-before-its-first-id](bugs/r6-web2-04-order-list-starts-before-its-first-id.md) | open | `allOrders` from an `orderId` starts with an earlier liquidation |
+| [r6-ci-01-owner-proof-needs-receipts](bugs/r6-ci-01-owner-proof-needs-receipts.md) | fixed | An owner's balance proof fails while the operators are down |
 | [r6-clients-01-sessions-are-never-freed](bugs/r6-clients-01-sessions-are-never-freed.md) | fixed | Sessions were never freed, so plain use locked a key out for good |
 | [r6-clients-02-owner-transfer-ignores-client-id](bugs/r6-clients-02-owner-transfer-ignores-client-id.md) | fixed | An owner key's transfer ignores `clientTranId` |
 | [r6-clients-03-risk-key-erases-other-limits](bugs/r6-clients-03-risk-key-erases-other-limits.md) | fixed | `risk set-limits` with a key that cannot read erases the other limits |
@@ -86,19 +73,36 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-clients-11-cancel-ignores-parameters](bugs/r6-clients-11-cancel-ignores-parameters.md) | fixed | Three calls succeed although they ignore a parameter |
 | [r6-clients-12-key-creation-exits-with-1](bugs/r6-clients-12-key-creation-exits-with-1.md) | fixed | `lucerna api-key create` exits with 1 after it has created a key |
 | [r6-clients-13-market-data-slot-collision](bugs/r6-clients-13-market-data-slot-collision.md) | fixed | A session on slot 32,768 ended the market data of the session on slot 0 |
+| [r6-clients-lead-01-untradable-stop-steers-mark](bugs/r6-clients-lead-01-untradable-stop-steers-mark.md) | fixed | A fired stop that may not trade steers the mark, and rejects quotes |
 | [r6-clients-lead-04-cancel-all-stops-leaves-fired-stop](bugs/r6-clients-lead-04-cancel-all-stops-leaves-fired-stop.md) | fixed | Cancelling all conditional orders leaves a stop that has fired |
 | [r6-clients-lead-09-null-text-is-a-value](bugs/r6-clients-lead-09-null-text-is-a-value.md) | fixed | The text `null` is a value in a query string |
 | [r6-clients-lead-10-client-ids-share-one-namespace](bugs/r6-clients-lead-10-client-ids-share-one-namespace.md) | fixed | A withdrawal's id blocks a margin top-up with the same id |
+| [r6-clients-lead-11-trailing-stop-has-two-trigger-prices](bugs/r6-clients-lead-11-trailing-stop-has-two-trigger-prices.md) | fixed | A trailing stop has two trigger prices |
+| [r6-clients-lead-14-cancelled-order-lacks-update-time](bugs/r6-clients-lead-14-cancelled-order-lacks-update-time.md) | fixed | Directly after a mass cancel, an order has no `updateTime` |
 | [r6-clients-lead-15-paused-gateway-ignores-receive-window](bugs/r6-clients-lead-15-paused-gateway-ignores-receive-window.md) | fixed | A paused gateway executes orders long after their receive window |
 | [r6-clients-lead-17-cancel-of-stop-reports-no-fill](bugs/r6-clients-lead-17-cancel-of-stop-reports-no-fill.md) | fixed | CCXT's cancel of a partly filled stop reports no fill |
+| [r6-clients-lead-19-pipelined-read-sees-later-cancel](bugs/r6-clients-lead-19-pipelined-read-sees-later-cancel.md) | fixed | A pipelined read reflects a cancel that was sent after it |
+| [r6-clients2-01-page-stays-at-cut-off-gateway](bugs/r6-clients2-01-page-stays-at-cut-off-gateway.md) | fixed | The trading page stays at a gateway that reaches no operator |
+| [r6-clients2-02-full-gateway-cancels-orders](bugs/r6-clients2-02-full-gateway-cancels-orders.md) | fixed | A login that a full gateway turns away cancels the account's orders |
+| [r6-clients2-02-sdk-leaves-its-working-gateway](bugs/r6-clients2-02-sdk-leaves-its-working-gateway.md) | fixed | A move to a full gateway cancels a session's orders |
+| [r6-clients2-03-slot-wraps](bugs/r6-clients2-03-slot-wraps.md) | fixed | Slot 65,536 takes over the session of slot 0 |
+| [r6-clients2-04-raised-limit-keeps-web-input-budget](bugs/r6-clients2-04-raised-limit-keeps-web-input-budget.md) | fixed | A raised rate limit does not raise the web API's input budget |
+| [r6-clients2-05-zero-public-key-hides-secret](bugs/r6-clients2-05-zero-public-key-hides-secret.md) | fixed | Two wrong replies to the creation of a key |
+| [r6-clients2-06-pipelined-transfer-is-overtaken](bugs/r6-clients2-06-pipelined-transfer-is-overtaken.md) | fixed | Under rules version 5, a later call overtakes an owner's transfer with a client id |
 | [r6-console-01-stale-gateway-addresses](bugs/r6-console-01-stale-gateway-addresses.md) | fixed | The console misses a halt after its gateways are replaced |
+| [r6-console-06-stalled-leader-blames-archive](bugs/r6-console-06-stalled-leader-blames-archive.md) | fixed | A follower blames the archive for the leader's stalled engine |
 | [r6-core-01-adoption-stops-timers](bugs/r6-core-01-adoption-stops-timers.md) | fixed | `--adopt-state` stops every timer for the length of its pause |
 | [r6-core-02-restart-after-handoff-skips-outage](bugs/r6-core-02-restart-after-handoff-skips-outage.md) | fixed | After a handoff, a restart of both clusters hides the outage from timers |
 | [r6-core-03-no-transfer-with-full-logs](bugs/r6-core-03-no-transfer-with-full-logs.md) | fixed | With logs over 80% full, a leader that no gateway reaches never hands over |
 | [r6-core-04-health-before-catch-up](bugs/r6-core-04-health-before-catch-up.md) | fixed | An operator's `/health` is 200 before it has caught up |
+| [r6-core-lead-01-leader-counts-excluded-gateway](bugs/r6-core-lead-01-leader-counts-excluded-gateway.md) | fixed | A leader that reaches only an excluded gateway keeps its role |
 | [r6-core-lead-03-uncommitted-feed-position](bugs/r6-core-lead-03-uncommitted-feed-position.md) | fixed | A gateway witnesses the uncommitted position of an empty feed frame |
 | [r6-core-lead-04-json-watermark-is-a-witness](bugs/r6-core-lead-04-json-watermark-is-a-witness.md) | fixed | A gateway without `witness-v1` is a witness if `watermark.json` remains |
 | [r6-core-lead-05-empty-gateway-is-a-witness](bugs/r6-core-lead-05-empty-gateway-is-a-witness.md) | fixed | A gateway with an empty disk becomes a witness through any old frame |
+| [r6-core-lead-06-paused-leader-readmits-dead-gateway](bugs/r6-core-lead-06-paused-leader-readmits-dead-gateway.md) | fixed | A leader that was paused readmits a dead gateway |
+| [r6-core-lead-07-successor-lacks-a-majority](bugs/r6-core-lead-07-successor-lacks-a-majority.md) | fixed | A follower that reaches only the leader is chosen as the successor |
+| [r6-core-lead-08-adoption-awaits-skipped-snapshot](bugs/r6-core-lead-08-adoption-awaits-skipped-snapshot.md) | fixed | An adoption waits 120 s for a snapshot that blue has skipped |
+| [r6-core-lead-10-slow-transfer-with-a-long-timeout](bugs/r6-core-lead-10-slow-transfer-with-a-long-timeout.md) | refuted | With a long election timeout, a transfer for reach outlasts a gateway's lease |
 | [r6-engine-01-leverage-cache](bugs/r6-engine-01-leverage-cache.md) | fixed | A stale margin cache lets an order fill, and the operators diverge |
 | [r6-engine-02-deferred-stop-drains-cross-cash](bugs/r6-engine-02-deferred-stop-drains-cross-cash.md) | fixed | A stop that cannot trade drains cross cash into an isolated position |
 | [r6-engine-03-closing-order-escapes-position-limit](bugs/r6-engine-03-closing-order-escapes-position-limit.md) | fixed | A resting closing order opens a position of 100 times the position limit |
@@ -106,28 +110,45 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-engine-05-deferred-stops-delay-other-stops](bugs/r6-engine-05-deferred-stops-delay-other-stops.md) | fixed | One account's stops delay another's stop-loss until its liquidation |
 | [r6-engine-lead-04-cancelled-order-evicts-replacement](bugs/r6-engine-lead-04-cancelled-order-evicts-replacement.md) | fixed | A cancelled take-profit makes the engine cancel its replacement |
 | [r6-engine-lead-05-isolated-market-ignores-order-limit](bugs/r6-engine-lead-05-isolated-market-ignores-order-limit.md) | fixed | A change of the open-order limit never reaches isolated markets |
+| [r6-engine-lead-06-haircut-of-hedged-isolated-account](bugs/r6-engine-lead-06-haircut-of-hedged-isolated-account.md) | fixed | A haircut cuts an isolated gain that a loss elsewhere offsets |
 | [r6-engine-lead-07-relisted-market-keeps-last-price](bugs/r6-engine-lead-07-relisted-market-keeps-last-price.md) | fixed | A relisted market keeps its last price |
 | [r6-feed-01-fills-overwrite-account-events](bugs/r6-feed-01-fills-overwrite-account-events.md) | fixed | The copies of the fills shorten the history of account events |
 | [r6-history-01-registry-closed-after-restore](bugs/r6-history-01-registry-closed-after-restore.md) | fixed | After the restore of a majority, the registry stayed closed |
 | [r6-history-02-adoption-without-archive](bugs/r6-history-02-adoption-without-archive.md) | fixed | An adoption without a current archive stopped trading for 120 s |
 | [r6-history-03-upgrade-with-an-archive-down](bugs/r6-history-03-upgrade-with-an-archive-down.md) | fixed | `upgrade run` with one of two archives down left every history read refused |
+| [r6-history-list-stops-at-a-gap](bugs/r6-history-list-stops-at-a-gap.md) | fixed | A history list without a period stops at a gap without a mark |
 | [r6-ids-01-replay-withdraws-twice-at-handoff](bugs/r6-ids-01-replay-withdraws-twice-at-handoff.md) | fixed | A replayed withdrawal without an id debits twice across a handoff |
 | [r6-ids-02-executed-transfer-is-rejected-after-return](bugs/r6-ids-02-executed-transfer-is-rejected-after-return.md) | fixed | After a return to rules version 5, the repeat of an executed owner transfer is rejected |
+| [r6-ids-03-reload-hides-pending-request](bugs/r6-ids-03-reload-hides-pending-request.md) | fixed | With a second tab open, a reload hides a pending request |
+| [r6-ids-04-resent-cancel-gets-timestamp-error](bugs/r6-ids-04-resent-cancel-gets-timestamp-error.md) | fixed | A resent cancel gets -1021 although it succeeded |
+| [r6-ids-05-watched-position-survives-liquidation](bugs/r6-ids-05-watched-position-survives-liquidation.md) | fixed | CCXT's `watchPositions` keeps a position that a liquidation has closed |
+| [r6-ids-lead-paused-withdrawal-is-stale](bugs/r6-ids-lead-paused-withdrawal-is-stale.md) | fixed | "Send again" cannot execute a paused withdrawal |
 | [r6-isolated-added-margin-survives-flip](bugs/r6-isolated-added-margin-survives-flip.md) | fixed | Added margin stays after a flip, and the new position loses it |
 | [r6-isolated-halted-market-ends-stops](bugs/r6-isolated-halted-market-ends-stops.md) | fixed | A halted market ends an account's isolated stops in other markets |
 | [r6-k01-release-before-gateway-sync](bugs/r6-k01-release-before-gateway-sync.md) | fixed | Results leave before the gateway's sync |
 | [r6-k02-readmission-record-rolled-back](bugs/r6-k02-readmission-record-rolled-back.md) | fixed | A rolled-back readmission record hides an old operator disk |
 | [r6-k03-confirm-journal-pays-twice](bugs/r6-k03-confirm-journal-pays-twice.md) | fixed | `registry --confirm-journal` let a claim be paid twice |
+| [r6-k06-haircut-in-another-market](bugs/r6-k06-haircut-in-another-market.md) | fixed | A gain in another market is cut while half of the fund remains |
+| [r6-k08-lost-owner-cannot-deposit](bugs/r6-k08-lost-owner-cannot-deposit.md) | fixed | An owner whose first funding was lost could never deposit again |
 | [r6-k09-one-archive-releases-the-log](bugs/r6-k09-one-archive-releases-the-log.md) | fixed | One archive releases the operators' log |
 | [r6-k10-no-source-restores](bugs/r6-k10-no-source-restores.md) | fixed | Nothing restores while the archive lags a registered checkpoint |
-| [r6-k11-late-retry-moves-cash-again](bugs/r6-k11-late-retry-moves-cash-again.md) | fixed | A withdrawal or transfer executes again after 10 minutes |
+| [r6-k13-missing-price-delays-all-stops](bugs/r6-k13-missing-price-delays-all-stops.md) | fixed | One missing price delays all markets' stops |
 | [r6-k17-unchecked-replay-tail](bugs/r6-k17-unchecked-replay-tail.md) | fixed | A replay that differs in the last 20 ms is served while the releasing gateway is down |
 | [r6-k18-archive-serves-replaced-entries](bugs/r6-k18-archive-serves-replaced-entries.md) | fixed | An archive serves rolled-back entries |
 | [r6-k19-registry-reads-from-old-disks](bugs/r6-k19-registry-reads-from-old-disks.md) | fixed | The registry answered reads from old disks |
+| [r6-k20-gap-although-another-operator-has-the-events](bugs/r6-k20-gap-although-another-operator-has-the-events.md) | fixed | A feed has a gap although another operator has the events |
+| [r6-k23-ticker-covers-less](bugs/r6-k23-ticker-covers-less.md) | fixed | The 24-hour ticker covers less than a day without a mark |
+| [r6-k25-clock-step-blocks-the-book](bugs/r6-k25-clock-step-blocks-the-book.md) | fixed | An unconfirmed clock step blocks the book |
+| [r6-k27-cut-off-operator-raises-critical-alarm](bugs/r6-k27-cut-off-operator-raises-critical-alarm.md) | fixed | A cut-off operator raises the critical alarm of a false checkpoint |
+| [r6-k38-replica-has-subject-of-mirror](bugs/r6-k38-replica-has-subject-of-mirror.md) | fixed | An upgrade from b9a7f895 could stop settlement on a shared registry host |
+| [r6-k46-journal-is-never-truncated](bugs/r6-k46-journal-is-never-truncated.md) | fixed | The registry's journal was never truncated |
+| [r6-k57-one-owner-exhausts-account-ids](bugs/r6-k57-one-owner-exhausts-account-ids.md) | refuted | One funded owner can use up the account ids |
 | [r6-k58-min-id-takes-the-last-key-id](bugs/r6-k58-min-id-takes-the-last-key-id.md) | fixed | A client's `minId` could take the last key id |
 | [r6-k67-model-lacks-gateway-rollbacks](bugs/r6-k67-model-lacks-gateway-rollbacks.md) | fixed | The recovery model has no rollbacks of gateways |
+| [r6-k69-breached-accounts-not-liquidated](bugs/r6-k69-breached-accounts-not-liquidated.md) | refuted | One update breached 62,560 accounts, and 62,550 were liquidated |
 | [r6-late-01-second-restore-breaks-surviving-keys](bugs/r6-late-01-second-restore-breaks-surviving-keys.md) | fixed | A restore that was corrected from the archive broke keys that the archive held |
 | [r6-late-02-retention-refuses-withdrawal-history](bugs/r6-late-02-retention-refuses-withdrawal-history.md) | fixed | With a retention, a withdrawal history with `endTime` was always refused |
+| [r6-late-03-waiver-pays-claim-twice](bugs/r6-late-03-waiver-pays-claim-twice.md) | fixed | After the restore of a majority, a registry on an old disk pays a claim twice |
 | [r6-ledger-01-sub-account-takes-funded-id](bugs/r6-ledger-01-sub-account-takes-funded-id.md) | fixed | A stranger's sub-account took the id of a funded wallet |
 | [r6-ledger-02-high-id-stops-owner-keys](bugs/r6-ledger-02-high-id-stops-owner-keys.md) | fixed | One high id ended sub-accounts or key creation for every owner key |
 | [r6-ledger-04-zero-owner-key](bugs/r6-ledger-04-zero-owner-key.md) | fixed | An owner key of small order needed no private key |
@@ -138,6 +159,8 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ledger-10-rebuilt-registry-starts-new-journal](bugs/r6-ledger-10-rebuilt-registry-starts-new-journal.md) | fixed | A rebuilt registry host started a second journal |
 | [r6-ledger-11-stalled-leader-disk-stops-registry](bugs/r6-ledger-11-stalled-leader-disk-stops-registry.md) | fixed | A stalled disk at the registry's leader stopped transfers for 20 s |
 | [r6-ledger-lead-03-claims-wait-for-lost-leaves](bugs/r6-ledger-lead-03-claims-wait-for-lost-leaves.md) | fixed | Claims waited an epoch after the operators had returned a journal |
+| [r6-ledger-lead-06-no-snapshot-for-the-first-range](bugs/r6-ledger-lead-06-no-snapshot-for-the-first-range.md) | refuted | An archive asks for no snapshot if its log starts at position 1 |
+| [r6-ledger-lead-07-one-gap-uses-up-the-comparison](bugs/r6-ledger-lead-07-one-gap-uses-up-the-comparison.md) | fixed | A read reported a gap although the other archive had the rows |
 | [r6-manifest-with-crlf](bugs/r6-manifest-with-crlf.md) | fixed | A manifest with CRLF line endings gets a misleading error |
 | [r6-operations-01-rejected-revocation-applied-by-restore](bugs/r6-operations-01-rejected-revocation-applied-by-restore.md) | fixed | A rejected `admin revoke-key` takes effect at a restore |
 | [r6-operations-02-second-removal-leaves-one-gateway](bugs/r6-operations-02-second-removal-leaves-one-gateway.md) | fixed | A second `remove-gateway` leaves one gateway |
@@ -152,6 +175,9 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ops-04-restore-on-hosts-revives-revoked-key](bugs/r6-ops-04-restore-on-hosts-revives-revoked-key.md) | fixed | On separate hosts, a restore revives a revoked key |
 | [r6-ops-05-upgrade-leaves-mirror-running](bugs/r6-ops-05-upgrade-leaves-mirror-running.md) | fixed | `cluster down` left the registry's mirror of b9a7f895 running |
 | [r6-ops-09-restore-keeps-history-id](bugs/r6-ops-09-restore-keeps-history-id.md) | fixed | `restore --history-id` with the present id lost orders under an unchanged id |
+| [r6-ops2-01-declared-server-returns](bugs/r6-ops2-01-declared-server-returns.md) | fixed | A server that was declared lost returns, and erases later orders |
+| [r6-ops2-02-installer-never-restarts-single-registry](bugs/r6-ops2-02-installer-never-restarts-single-registry.md) | fixed | On separate hosts, the upgrade from 0.1.0 could not be completed |
+| [r6-ops2-04-interrupted-restore-cannot-be-repeated](bugs/r6-ops2-04-interrupted-restore-cannot-be-repeated.md) | fixed | An interrupted restore could not be repeated |
 | [r6-page-01-double-click](bugs/r6-page-01-double-click.md) | fixed | A double click acts twice |
 | [r6-page-02-number-fields](bugs/r6-page-02-number-fields.md) | fixed | A number field sends another number |
 | [r6-page-03-form-of-another-market](bugs/r6-page-03-form-of-another-market.md) | fixed | A form's values go to another market |
@@ -163,24 +189,42 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-record-02-order-read-returns-older-order](bugs/r6-record-02-order-read-returns-older-order.md) | fixed | An order read returns an older order from a cache |
 | [r6-record-03-capital-history-hides-gap](bugs/r6-record-03-capital-history-hides-gap.md) | fixed | The deposit and withdrawal histories omit rows at a gap |
 | [r6-record-04-stale-nonce-executes-later](bugs/r6-record-04-stale-nonce-executes-later.md) | fixed | A request that got `STALE_NONCE` executes later |
+| [r6-record-05-filled-order-does-not-exist](bugs/r6-record-05-filled-order-does-not-exist.md) | fixed | A filled order "does not exist" while only an archive with a new disk runs |
 | [r6-record-06-registered-checkpoint-never-returns](bugs/r6-record-06-registered-checkpoint-never-returns.md) | fixed | A registered checkpoint was lost for good in a rollback just after it |
 | [r6-record-07-leader-change-delays-timers](bugs/r6-record-07-leader-change-delays-timers.md) | fixed | Each change of leader delays every timer |
+| [r6-record-lead-01-disconnect-refuses-orders-at-distant-sites](bugs/r6-record-lead-01-disconnect-refuses-orders-at-distant-sites.md) | fixed | Between distant sites, a disconnect makes a gateway refuse others' orders |
+| [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | fixed | While one site is lost, a new cluster never recovers |
 | [r6-record-lead-04-unconfirmed-step-drops-funding](bugs/r6-record-lead-04-unconfirmed-step-drops-funding.md) | fixed | A clock step that is undone removes one funding |
+| [r6-record2-01-lagging-operator-blocks-recovery](bugs/r6-record2-01-lagging-operator-blocks-recovery.md) | fixed | A lagging operator blocks a recovery while a gateway is excluded |
+| [r6-record2-02-one-fast-clock-sets-latest](bugs/r6-record2-02-one-fast-clock-sets-latest.md) | fixed | With one operator down, one fast clock stops good-till-date orders and owners' withdrawals |
+| [r6-record2-03-logged-hashes-end-runs](bugs/r6-record2-03-logged-hashes-end-runs.md) | fixed | Logged hashes end each run of batches |
 | [r6-recovery-01-restore-drops-waived-fill](bugs/r6-recovery-01-restore-drops-waived-fill.md) | fixed | A restore from an operator changes fills after the last checkpoint |
 | [r6-reference-trims-without-a-match](bugs/r6-reference-trims-without-a-match.md) | fixed | The reference engine trims a position that the engine leaves |
+| [r6-registry2-01-abandoned-snapshot-replaces-journal](bugs/r6-registry2-01-abandoned-snapshot-replaces-journal.md) | fixed | The snapshot of an abandoned journal replaced the confirmed one |
+| [r6-registry2-02-incomplete-snapshot-erases-journal](bugs/r6-registry2-02-incomplete-snapshot-erases-journal.md) | fixed | An incomplete snapshot erased the registry's intact old journal |
+| [r6-registry2-03-stale-state-orphans-owner](bugs/r6-registry2-03-stale-state-orphans-owner.md) | fixed | `registry --accept-loss` took an old backup as the current state |
 | [r6-reports-01-close-position-stop-leaves-position](bugs/r6-reports-01-close-position-stop-leaves-position.md) | fixed | A `closePosition` stop with a fill no longer closes the whole position |
+| [r6-reports-02-isolated-funding-omits-position](bugs/r6-reports-02-isolated-funding-omits-position.md) | fixed | The user data stream omits an isolated position that pays funding |
 | [r6-reports-04-margin-mode-rejected-after-mass-cancel](bugs/r6-reports-04-margin-mode-rejected-after-mass-cancel.md) | fixed | A change of the margin mode is rejected for orders that are already cancelled |
 | [r6-reports-06-no-rebate-against-liquidation](bugs/r6-reports-06-no-rebate-against-liquidation.md) | fixed | A maker gets no rebate for a fill against a liquidation |
 | [r6-review-04-timeout-counts-as-a-stop](bugs/r6-review-04-timeout-counts-as-a-stop.md) | fixed | A timeout ends two safety checks |
+| [r6-review-13-manifest-version-before-revocation](bugs/r6-review-13-manifest-version-before-revocation.md) | fixed | A registry replica reported a manifest before it applied its revocations |
 | [r6-review-13-reject-input-exit-code](bugs/r6-review-13-reject-input-exit-code.md) | fixed | `reject-input` exits with 0 without a majority |
 | [r6-review-13-restart-check-only-for-operators](bugs/r6-review-13-restart-check-only-for-operators.md) | fixed | The installer restarts a registry replica that the majority needs |
+| [r6-review-13-revoked-keys-are-unbounded](bugs/r6-review-13-revoked-keys-are-unbounded.md) | fixed | The lists of revoked keys had no practical bound |
 | [r6-review-13-silent-provider-fallback](bugs/r6-review-13-silent-provider-fallback.md) | fixed | The slower Ed25519 provider is used without a message |
 | [r6-rules-01-halted-short-moves-cash-to-isolated](bugs/r6-rules-01-halted-short-moves-cash-to-isolated.md) | fixed | During a halt, a short moves its cash to an isolated position |
 | [r6-rules-02-position-limit-ends-stop-loss](bugs/r6-rules-02-position-limit-ends-stop-loss.md) | fixed | The position limit ends the stop-loss of a short that was opened within it |
 | [r6-rules-03-stop-drains-cross-cash-beside-an-order](bugs/r6-rules-03-stop-drains-cross-cash-beside-an-order.md) | fixed | Beside a resting bid, a stop drains cross cash into an isolated position |
+| [r6-rules-04-cancel-during-stale-index-keeps-margin](bugs/r6-rules-04-cancel-during-stale-index-keeps-margin.md) | fixed | An isolated order that is cancelled at a stale index loses its margin in the next gap |
+| [r6-rules2-01-halted-position-moves-deficit-to-other-market](bugs/r6-rules2-01-halted-position-moves-deficit-to-other-market.md) | fixed | A halted position moves a gap's deficit to the halted market |
+| [r6-rules2-04-stop-fires-while-gateway-is-silent](bugs/r6-rules2-04-stop-fires-while-gateway-is-silent.md) | fixed | A stop with cancel-on-disconnect fires while its gateway is silent |
+| [r6-rules2-05-resumed-gateway-counts-as-silent](bugs/r6-rules2-05-resumed-gateway-counts-as-silent.md) | fixed | A gateway's first order after a pause cancels its own makers' orders |
+| [r6-sdk-book-callback-misses-failure](bugs/r6-sdk-book-callback-misses-failure.md) | fixed | A `watchBook` callback is not told when its market data session fails |
 | [r6-sessions-03-revoked-key-spends-input-budget](bugs/r6-sessions-03-revoked-key-spends-input-budget.md) | fixed | A revoked key's connections spent its firm's input budget |
 | [r6-sessions-04-new-account-takes-funded-wallet](bugs/r6-sessions-04-new-account-takes-funded-wallet.md) | fixed | `admin create-account` took the id of a funded wallet |
 | [r6-sessions-06-revoked-key-closes-connections](bugs/r6-sessions-06-revoked-key-closes-connections.md) | fixed | A revoked key's refused logins closed another owner's connections |
+| [r6-sessions-revoked-keys-use-up-the-quota](bugs/r6-sessions-revoked-keys-use-up-the-quota.md) | fixed | An owner key can create only 256 keys in its lifetime |
 | [r6-stress-01-idle-keys-multiply-events](bugs/r6-stress-01-idle-keys-multiply-events.md) | fixed | One owner's keys multiplied its events on the thread of all REST calls |
 | [r6-stress-02-owners-take-all-web-sessions](bugs/r6-stress-02-owners-take-all-web-sessions.md) | fixed | Four owners took all web sessions of a gateway |
 | [r6-stress-03-empty-quote-rejected](bugs/r6-stress-03-empty-quote-rejected.md) | fixed | Another maker's cancels make an empty mass quote fail |
@@ -189,9 +233,12 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-stress-lead-3-batches-hold-the-web-thread](bugs/r6-stress-lead-3-batches-hold-the-web-thread.md) | fixed | Calls far above the rate limit delayed other traders' REST cancels |
 | [r6-user-01-watched-position](bugs/r6-user-01-watched-position.md) | fixed | CCXT's `watchPositions` keeps a wrong size |
 | [r6-user-02-error-classes](bugs/r6-user-02-error-classes.md) | fixed | CCXT raises a generic error for common rejections |
+| [r6-user-03-liquidation-missing-from-orders](bugs/r6-user-03-liquidation-missing-from-orders.md) | fixed | The order history omits liquidations |
 | [r6-user-04-class-binance](bugs/r6-user-04-class-binance.md) | fixed | CCXT's class `binance` cannot load the markets |
 | [r6-user-05-penalty-counted-twice](bugs/r6-user-05-penalty-counted-twice.md) | fixed | A liquidation penalty has two names |
 | [r6-user-06-close-status](bugs/r6-user-06-close-status.md) | fixed | A restart closes streams as a normal closure |
+| [r6-web2-02-renewed-withdrawal-executes-twice](bugs/r6-web2-02-renewed-withdrawal-executes-twice.md) | fixed | "Send again" withdraws twice after a crash of the browser |
+| [r6-web2-03-page-leaves-its-only-working-gateway](bugs/r6-web2-03-page-leaves-its-only-working-gateway.md) | fixed | While the registry is down, the page leaves its only working gateway |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | fixed | The check of a replay omits the last released outputs |
 | [fifth-audit-02](bugs/fifth-audit-02-late-answer-with-stalled-majority.md) | fixed | A request waits over 1 s for its answer while a majority's disks are stalled |
 | [fifth-sdk-05](bugs/fifth-sdk-05-partial-ticker-during-replay.md) | fixed | A restarted gateway serves a partial ticker while fills are replayed |
@@ -205,7 +252,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [kb08](bugs/kb08-orders-after-mass-cancel.md) | open | Mass-cancelled orders are still read, and other orders are rejected against them |
 | [kb14-cut-in-upgrade-from-a-release](bugs/kb14-cut-in-upgrade-from-a-release.md) | open | A cut after `COMMIT` stops an upgrade from a released version |
 | [kb15](bugs/kb15-handoff-on-starved-cpus.md) | open | Handoffs abort or pause for too long on a busy machine |
-| [starved-leader-disconnects](bugs/starved-leader-disconnects.md) | open | Clients are disconnected while operators wait long for a CPU |
+| [starved-leader-disconnects](bugs/starved-leader-disconnects.md) | fixed | Clients are disconnected while operators wait long for a CPU |
 | [kb16](bugs/kb16-failover-with-raised-timeout.md) | fixed | A failover exceeds 300 ms while the election timeout is still raised |
 | [kb17](bugs/kb17-refusals-under-capacity.md) | open | Orders under capacity are refused with a majority up |
 | [kb18](bugs/kb18-false-no-majority.md) | open | Slow operators are reported as a lost majority |
@@ -220,7 +267,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [review-02-false-claim-after-recovery](bugs/review-02-false-claim-after-recovery.md) | open | A gateway's false report of the announced generation retires an operator |
 | [stall-five-operators](bugs/stall-five-operators.md) | open | With five operators, one load thread fell 40 to 49 s behind |
 | [stall-reconnect-storm](bugs/stall-reconnect-storm.md) | open | Refusals and a late answer when most clients reconnect at once |
-| [x6-silent-gateway](bugs/x6-silent-gateway.md) | open | Cancel-on-disconnect fires up to 5 s late after a gateway's death |
+| [x6-silent-gateway](bugs/x6-silent-gateway.md) | fixed | Cancel-on-disconnect fires up to 5 s late after a gateway's death |
 | [clients-01](bugs/clients-01-subscribe-corrupts-watched-book.md) | fixed | Subscribe beside watchBook loses events |
 | [clients-02](bugs/clients-02-stream-confirmed-early.md) | fixed | A WebSocket stream misses its first events |
 | [clients-03](bugs/clients-03-json-null-parameter.md) | fixed | A JSON null becomes the client order id "null" |
@@ -357,7 +404,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [kb07](bugs/kb07-resubmission-overtakes-cancel.md) | fixed | A resubmitted order executes after a later cancellation |
 | [kb07-web](bugs/kb07-web-ignored-parameters.md) | fixed | Web calls succeed without doing what they say |
 | [kb09](bugs/kb09-wrong-clocks-cancel-orders.md) | fixed | Two seconds of wrong clocks fire dead-man switches and remove good-till-date orders |
-| [kb10](bugs/kb10-history-lost-in-long-archive-outage.md) | fixed | History is lost for good while all archives are down |
+| [kb10](bugs/kb10-history-lost-in-long-archive-outage.md) | open | History is lost for good while all archives are down |
 | [kb11](bugs/kb11-divergence-forgotten-at-restart.md) | fixed | A new cluster forgets a divergence at a restart |
 | [kb12](bugs/kb12-old-rules-without-notice.md) | fixed | A restarted exchange stays on old rules without notice |
 | [kb13](bugs/kb13-diverged-follower-loads-no-snapshot.md) | fixed | A diverged follower loads no snapshot while the leader is down |

@@ -1,6 +1,6 @@
 # kb10: history is lost for good while all archives are down
 
-State: fixed.
+State: open. The reported case is fixed.
 
 The manual had three limits, and an independent model tester showed the first on real processes.
 

@@ -1,6 +1,6 @@
 # With a stale index, an isolated order is rejected whatever the cash
 
-State: fixed.
+State: open. The reported case is fixed.
 
 A model tester showed it on real processes. An account with 1,000,000 sent an isolated buy worth 100, and got `INSUFFICIENT_MARGIN`. The same cross order rested.
 

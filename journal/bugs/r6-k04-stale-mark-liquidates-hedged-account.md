@@ -1,6 +1,6 @@
 # A mark from before an outage liquidates a hedged account
 
-State: fixed.
+State: open. The reported case is fixed.
 
 It was a documented limit, and a model tester showed it on real processes. After an outage of 7 s two markets fell by 15%, and only one was reported. The hedge was closed at the old mark, and the equity fell from 20.98 to 5.98.
 

@@ -1,6 +1,6 @@
 # A withdrawal or transfer executes again after 10 minutes
 
-State: fixed.
+State: open. The reported case is fixed.
 
 This was a documented limit. A model tester wrote its reproduction. The half about orders is [inherent](kb05-reused-and-late-ids.md).
 

@@ -1,6 +1,6 @@
 # r6-k12: orders trade for 5 s after their gateway loses power
 
-State: fixed.
+State: open. The reported case is fixed.
 
 **Found by** a model tester, on real processes. A taker filled an order with cancel-on-disconnect 3.5 s after its gateway had lost power.
 

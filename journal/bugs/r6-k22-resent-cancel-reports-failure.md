@@ -1,6 +1,6 @@
 # A resent cancel reports -2011 although it cancelled the order
 
-State: fixed, except at another gateway that cannot read the order.
+State: open. It is fixed, except at another gateway that cannot read the order.
 
 This was a documented limit. Binance's SDK sends a `DELETE` again after 1 s without a reply, and reports the second reply.
 

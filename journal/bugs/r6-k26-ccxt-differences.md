@@ -1,6 +1,6 @@
 # CCXT misses rows, merges liquidations and overstates the maintenance margin
 
-State: fixed for liquidations and for CCXT's default pagination; the rest is open.
+State: open. It is fixed for liquidations and for CCXT's default pagination.
 
 **Found by** model testers, with CCXT.
 

@@ -1,6 +1,6 @@
 # `move-node` and `declare-lost` trust the status port
 
-State: fixed.
+State: open. The reported case is fixed.
 
 **Found by** an earlier model review.
 

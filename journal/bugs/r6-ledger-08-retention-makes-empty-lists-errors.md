@@ -1,6 +1,6 @@
 # With a retention, an empty list is an error although nothing has expired
 
-State: fixed.
+State: open. The reported case is fixed.
 
 **Found by** a model tester, on real processes.
 

@@ -1,6 +1,6 @@
 # A return to rules version 4 resets the insurance cap
 
-State: fixed.
+State: open. The reported case is fixed.
 
 A model tester showed it on real processes. The cap was 100,000 ppm. After handoffs to version 4 and back it was 500,000, with no warning.
 

@@ -1,6 +1,6 @@
 # A small halted position delays a winner's whole haircut
 
-State: fixed, except for the part of the gain that the stale position can have reversed. It was never released.
+State: open. It is fixed, except for the part of the gain that the stale position can have reversed. It was never released.
 
 A model tester showed it on real processes, in the first fix of [stale marks](r6-k04-stale-mark-liquidates-hedged-account.md). A halted position of 2,500 delayed the haircut of a gain of 30,000.
 The winner then lost that gain to an accomplice in the move of a third market, and the fund paid beyond its cap.

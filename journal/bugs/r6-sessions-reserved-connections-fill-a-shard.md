@@ -1,6 +1,6 @@
 # 1,024 owners with 32 connections each fill a shard
 
-State: fixed.
+State: open. The reported case is fixed.
 
 **Found by** a model, by calculation.
 

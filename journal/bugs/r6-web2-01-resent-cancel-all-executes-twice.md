@@ -1,6 +1,6 @@
 # A resent cancel-all executes twice, and cancels later orders
 
-State: fixed at one gateway; open across gateways and for the listen key.
+State: open. It is fixed at one gateway, but not across gateways and for the listen key.
 
 **Found by** a model tester, with Binance's SDK behind a proxy that delayed one request by 2.5 s.
 
