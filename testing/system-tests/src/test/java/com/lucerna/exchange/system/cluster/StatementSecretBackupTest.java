@@ -123,12 +123,15 @@ final class StatementSecretBackupTest {
 
     /** Stops the archive, and gives its index the progress row of 9953d830, which cannot tell that nothing has expired. */
     private static void removeFirstTime() throws IOException {
-        exchange.getCluster().stopNodes(List.of(Node.ofArchive(0)));
         var archive = ArchiveDirectory.locateArchive(exchange.getDeployment(), 0);
-        try (var store = new IndexStore(
-                archive.getIndexDirectory(),
-                new IndexCheckpoints(archive.getIndexCheckpointDirectory(), RulesVersion.CURRENT),
-                0)) {
+        var checkpoints = new IndexCheckpoints(archive.getIndexCheckpointDirectory(), RulesVersion.CURRENT);
+        // The index has no write-ahead log. Its first checkpoint follows its first flush.
+        Waits.waitUntil("the index has a checkpoint", TestExchange.TIMEOUT, () -> {
+            String[] names = checkpoints.directory().toFile().list();
+            return names != null && names.length > 0;
+        });
+        exchange.getCluster().stopNodes(List.of(Node.ofArchive(0)));
+        try (var store = new IndexStore(archive.getIndexDirectory(), checkpoints, 0)) {
             Row progress;
             try (IndexView view = store.openView()) {
                 progress = view.findRow(new RowKey(Table.PROGRESS, 0, 0, 0, 0)).orElseThrow();
