@@ -8,6 +8,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | Id | State | Bug |
 | --- | --- | --- |
 | [r6-audit-01-slow-transfer-with-four-clusters](bugs/r6-audit-01-slow-transfer-with-four-clusters.md) | open | A leader that is cut off from the gateways hands over too slowly |
+| [r6-audit-02-damaged-watermark-file-stops-start](bugs/r6-audit-02-damaged-watermark-file-stops-start.md) | open | An operator does not start if its `archive-expected` is damaged |
 | [r6-clients-lead-20-stale-index-rejects-isolated-order](bugs/r6-clients-lead-20-stale-index-rejects-isolated-order.md) | open | With a stale index, an isolated order is rejected whatever the cash |
 | [r6-cluster2-01-restarted-standby-awaits-excluded-gateway](bugs/r6-cluster2-01-restarted-standby-awaits-excluded-gateway.md) | open | After a site's loss, one restart of a new operator blocks the upgrade |
 | [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | open | An abandoned history with two declarations outranks the new one |

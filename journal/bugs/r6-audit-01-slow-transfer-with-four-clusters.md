@@ -9,4 +9,6 @@ State: open.
 **Cause.** Unknown. Four clusters had just started and were competing for the CPUs, but that was not measured.
 To compare the builds, that scenario then ran with five operators on this build and on 9953d830, side by side. Two such cuts gave gaps of 324 and 343 ms here, and of 349 and 360 ms there. The run with four clusters was not repeated on either build.
 
+On 306d3f94 the same command failed again in the same two clusters, with gaps of 580, 769 and 772 ms in their first 15 s. Each seed alone then had at most 351 ms in those faults. CPU waits were not measured.
+
 **Test.** None but that command.

@@ -1,8 +1,10 @@
 package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterChunk;
@@ -297,6 +299,19 @@ class ArchivePinTest {
         assertThat(pin.isUnarchived(1)).isTrue();
         pin.recordReport(createReport(100, 1, 1));
         assertThat(pin.isUnarchived(100)).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-audit-02-damaged-watermark-file-stops-start", message = "the load of a damaged file")
+    void fileThatIsNoTextRequiresTheWholeHistory() throws IOException {
+        Files.write(directory.resolve("archive-expected"), new byte[] {(byte) 0xff, (byte) 0xfe});
+
+        assertThatCode(() -> pin.restoreWatermark(new WatermarkFile(directory).loadWatermark()))
+                .as("the load of a damaged file")
+                .doesNotThrowAnyException();
+        pin.recordEpochEnd(70, 0);
+        pin.recordReport(createReport(100, 80, 80));
+        assertThat(pin.isUnarchived(1)).isTrue();
     }
 
     /** The restored cluster continues at position 41, and the archive still has the lost entries up to 100. */
