@@ -398,4 +398,4 @@ Model testers read these changes.
 | `JournalConfirmationTest` declares an operator lost instead of waiving its receipt; `BundleTest` checks the mirror's pin instead of its subject | Not materially weaker |
 | Two tests of `OwnerWalletTest` hand the owners to the registry | They could not see [a stale source](bugs/r6-registry2-03-stale-state-orphans-owner.md), which now has its own test |
 
-Nobody else has read the changes of `JournalGrowthTest`, or the field `isLeader` in the mock status of `LayoutCheckTest`.
+Nobody else has read the changes of `JournalGrowthTest` and `MarginWaiverSearchTest`, the wait for a flush in `StatementSecretBackupTest`, all of the helpers that moved out of `BalanceStoreTest`, or the field `isLeader` in the mock status of `LayoutCheckTest`.
