@@ -190,6 +190,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V4;
     }
 
+    /** Beside a position that is not live, a close in a live market may also pay the other party a tenth of the margin that it frees. */
+    public boolean allowsSpreadBesideNonLiveMarkets() {
+        return version >= RulesVersion.V6;
+    }
+
     public boolean scalesEquityOfReducingFill() {
         return version >= RulesVersion.V3;
     }
@@ -408,7 +413,7 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
-    /** A stale mark defers only the decisions that depend on it, for as long as it is stale. Earlier rules pause all for a grace period. */
+    /** A stale mark defers the liquidation of its position and its account's insurance payments, and pauses no other account's stops. */
     public boolean defersStaleDecisions() {
         return version >= RulesVersion.V6;
     }
