@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** Those rules reject the id, so the gateway submits the transfer again without it. Later calls were released after the first submission.
 
-**Fix.** While the gateway knows that such rules apply, the transfer holds up later calls until its result. It still tries the id first, because that knowledge may be out of date.
+**Fix.** The gateway [no longer submits it again](r6-restore-01-rules-5-ignore-an-owners-client-id.md).
 
-**Cost.** Two round trips for the calls behind it. The first such transfer after a return to rules version 5 can still be overtaken, until the gateway has read the new version.
+**Failed attempt.** Holding later calls while the gateway knew of those rules left the first 5 s after a return open.
 
-**Test.** `TransferReplayTest.executesAnOwnersTransferBeforeTheNextCallOfItsConnection`.
+**Test.** `TransferReplayTest.refusesAnOwnersClientIdAndExecutesTheNextCallOfItsConnection`.

@@ -9,6 +9,6 @@ A model tester showed it on real processes. The repeat got -1104, and a client t
 **Fix.** The web API then sends the same signed request without the id, so a repeat of the last one gets its first result.
 The CLI signs each attempt anew, so it still refuses `--client-id` under version 5, as 9953d830 did. Its message now says that an earlier attempt may have executed.
 
-**Cost.** Under rules version 5 the id is ignored, as in 9953d830: a transfer that is signed again with a new nonce executes again. The README lists that. Each such call takes a second round trip.
+**Cost.** That ignored the id, so [a later fix](r6-restore-01-rules-5-ignore-an-owners-client-id.md) replaced the second attempt with an unknown outcome.
 
-**Test.** `TransferReplayTest.forwardsAnOwnerTransferWithAClientId`.
+**Test.** `TransferReplayTest.refusesAnOwnersClientIdAndExecutesTheNextCallOfItsConnection`.

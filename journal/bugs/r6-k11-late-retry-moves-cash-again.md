@@ -13,7 +13,7 @@ An id that starts with `tmp-` keeps the 10 minutes, and has no such limit. The i
 
 **Cost.** 128 bytes for each id, and at most 2^25 of them. From 2^24 in all, an account's limit is 256, so 168 accounts can lower the limit of all others for good. Those then use `tmp-` ids.
 A program that reused its ids after 10 minutes now gets the first outcome.
-A [return to earlier rules](r6-engine-lead-09-return-forgets-transfer-ids.md) ends the permanence.
+A [return to earlier rules](r6-engine-lead-09-return-forgets-transfer-ids.md) ends the permanence, and so needs the administrator's consent.
 
 **Tests.** `TransferOutcomeTest.onlyATemporaryIdExpires`, `nothingExecutesAgainAcrossHandoffsWithRulesVersion5` and `randomRetriesExpiriesAndHandoffsAgreeWithTheReference`.
 `IdempotencyTableTest.transferIdsOfOtherAccountsLowerNoAccountsLimit` is an expected failure for the lowered limit. It sets the table's total count, since the entries would take 2 GiB.

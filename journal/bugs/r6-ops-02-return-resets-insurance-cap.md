@@ -1,6 +1,6 @@
 # A return to rules version 4 resets the insurance cap
 
-State: open. The reported case is fixed.
+State: fixed.
 
 A model tester showed it on real processes. The cap was 100,000 ppm. After handoffs to version 4 and back it was 500,000, with no warning.
 
@@ -8,7 +8,7 @@ A model tester showed it on real processes. The cap was 100,000 ppm. After hando
 
 **Fix.** A handoff below version 5 aborts while the cap or the window differs from its default. Only that decision tests them: `setRulesVersion` must still replay a log that has such a return.
 
-**Cost.** The administrator sets both back to their defaults before a return. The draws of the last window are still forgotten, since version 4 has no cap, and any trader could otherwise block the return.
+**Cost.** The administrator sets both back to their defaults before a return. Version 4 has no cap, so a return with draws in the window or an open claim [needs consent](r6-engine-lead-09-return-forgets-transfer-ids.md).
 
 **Tests.** `InsuranceCapScenarioTest.insuranceCapOutlastsTheEarliestPossibleReturn`, which was the expected failure, and the two tests after it.
-`drawsOfTheWindowOutlastTheEarliestPossibleReturn` is an expected failure for the forgotten draws.
+`drawsOfTheWindowOutlastTheEarliestPossibleReturn` was the expected failure for the forgotten draws.

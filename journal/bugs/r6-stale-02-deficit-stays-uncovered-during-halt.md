@@ -10,12 +10,12 @@ After a return to rules version 4 during the halt, nobody pays the haircut. In t
 
 **Cause.** The deficit is [provisional](../../docs/trading-rules.md#stale-marks), and no haircut collects that. Rules version 4 has no cap.
 
-**Why it stays.** A haircut at a stale mark can [pay for a deficit that never existed](r6-k04-stale-mark-liquidates-hedged-account.md). No fix was built, for the return either.
+**Why it stays.** A haircut at a stale mark can [pay for a deficit that never existed](r6-k04-stale-mark-liquidates-hedged-account.md). No fix was built. A return with an open claim [needs consent](r6-engine-lead-09-return-forgets-transfer-ids.md).
 
 **Tests.** These are expected failures:
 
 - The three `deficitsAreCoveredInFrozenMarkets` searches of `CollusionTest`. The one with administration commands fails at 13 of its 250 seeds.
 - `GainHoldScenarioTest.fundKeepsTheCoverOfADeficitWhileItsMarketSettles`.
-- `ProvisionalDeficitScenarioTest.deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld` and `returnToRulesVersion4PaysAnOpenClaim`.
+- `ProvisionalDeficitScenarioTest.deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld`.
 
 The searches pass if the colluders first withdraw what they can and the market then reopens. `GainHoldScenarioTest.winnerPaysADeficitWithoutCoverWhenItsMarketSettles` passes too.

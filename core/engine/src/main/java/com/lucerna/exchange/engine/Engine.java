@@ -93,8 +93,11 @@ public interface Engine extends AutoCloseable {
     /** Returns the version of the rules that the next batch runs under. */
     int getRulesVersion();
 
-    /** Returns the earliest rules version that can hold the state without a loss. */
+    /** Returns the earliest rules version to which the state can be converted. */
     int getMinRulesVersion();
+
+    /** Returns the {@linkplain ReturnLoss#toMask mask} of the kinds of state that exist, and that such a conversion can drop. */
+    int getReturnLossMask();
 
     /**
      * Selects the rules for the following batches. The version is not part of the engine's snapshot.

@@ -168,7 +168,9 @@ final class OperatorReporter {
                         && consensus.standbys.getArchivePin().isUnarchived(state.getPosition()),
                 isImporting && consensus.standbyHealth.hasDiverged(),
                 isImporting ? consensus.standbyHealth.listBlockingDefects() : List.of(),
-                consensus.standbys.listUnusableGenerations());
+                consensus.standbys.listUnusableGenerations(),
+                replica.getHasher().getEngineStatus().getReturnLossMask(),
+                consensus.coordinator.getConsentedId());
     }
 
     private List<String> listAlarms() {

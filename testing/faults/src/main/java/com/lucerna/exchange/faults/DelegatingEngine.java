@@ -45,6 +45,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public int getReturnLossMask() {
+        return delegate.getReturnLossMask();
+    }
+
+    @Override
     public void setRulesVersion(int rulesVersion) {
         delegate.setRulesVersion(rulesVersion);
     }

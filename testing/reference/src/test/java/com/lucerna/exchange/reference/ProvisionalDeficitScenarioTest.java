@@ -1,7 +1,6 @@
 package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
@@ -57,15 +56,12 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-stale-02-deficit-stays-uncovered-during-halt", message = "fund after the payment")
-    void returnToRulesVersion4PaysAnOpenClaim() {
+    void returnWithoutConsentKeepsTheCapForAnOpenClaim() {
         bankruptInHaltedMarket();
-        executor.setRulesVersion(RulesVersion.V4);
+        assertThat(returnWithoutConsent(RulesVersion.V4)).isEqualTo(RulesVersion.V5);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
 
         checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 500);
-        assertThatThrownBy(() -> driver.administerExchange(Commands.encodeInsuranceCap(1, 86_400_000)))
-                .hasMessageContaining("MALFORMED");
     }
 
     /** The scan does not wait for the price of market 2, so B pays its haircut before its fee of 4,000 there. */

@@ -6,7 +6,6 @@ import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeTransfer
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
@@ -152,11 +151,10 @@ final class TransferOutcomeTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-engine-lead-09-return-forgets-transfer-ids", message = "withdrawn total")
     void anIdOutlastsAReturnToEarlierRules() {
         EncodedMessage command = Kind.WITHDRAWAL.encodeCommand(1, "a");
         sendCommand(command);
-        executor.setRulesVersion(RulesVersion.V5);
+        returnWithoutConsent(RulesVersion.V5);
         driver.advanceTimeWithoutOutage(RETENTION_MS);
         executor.setRulesVersion(RulesVersion.V6);
         sendCommand(command);

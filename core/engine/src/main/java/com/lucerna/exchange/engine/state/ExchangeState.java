@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.IdLimits;
+import com.lucerna.exchange.engine.ReturnLoss;
 import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
@@ -114,7 +115,15 @@ public final class ExchangeState implements Cloneable {
         return rules;
     }
 
-    /** Returns the earliest rules version that can hold the state without a loss. */
+    /** Returns the {@linkplain ReturnLoss#toMask mask} of the state that {@link #setRulesVersion} can drop. */
+    public int getReturnLossMask() {
+        return ReturnLoss.PERMANENT_TRANSFER_IDS.toMask(idempotency.hasPermanentEntries())
+                | ReturnLoss.RECENT_TRANSFER_IDS.toMask(idempotency.hasTransfers())
+                | ReturnLoss.INSURANCE_DRAWS.toMask(
+                        InsuranceDraws.computeTotal(this) > 0 || GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global) > 0);
+    }
+
+    /** Returns the earliest rules version to which the state can be converted. */
     public int getMinRulesVersion() {
         return InsuranceDraws.hasDefaultLimits(this) ? getMinReplayVersion() : RulesVersion.V5;
     }

@@ -200,6 +200,7 @@ public final class EngineAgent implements Agent {
         engine.readTimes(slot.times);
         slot.depositCursor = engine.getDepositCursor();
         slot.minRulesVersion = engine.getMinRulesVersion();
+        slot.returnLossMask = engine.getReturnLossMask();
         slot.memoryBytes = engine.getMemoryBytes();
         slot.epochSchedule = engine.getEpochSchedule();
     }

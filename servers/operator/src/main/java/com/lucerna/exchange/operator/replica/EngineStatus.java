@@ -17,6 +17,7 @@ public final class EngineStatus {
     private long depositCursor;
     private long memoryBytes;
     private int minRulesVersion;
+    private int returnLossMask;
     private @Nullable EpochSchedule epochSchedule;
 
     void copyFrom(Slot slot) {
@@ -29,6 +30,7 @@ public final class EngineStatus {
         depositCursor = slot.depositCursor;
         memoryBytes = slot.memoryBytes;
         minRulesVersion = slot.minRulesVersion;
+        returnLossMask = slot.returnLossMask;
         epochSchedule = slot.epochSchedule;
     }
 
@@ -66,6 +68,11 @@ public final class EngineStatus {
     /** See {@link Engine#getMinRulesVersion}. */
     public int getMinRulesVersion() {
         return minRulesVersion;
+    }
+
+    /** See {@link Engine#getReturnLossMask}. */
+    public int getReturnLossMask() {
+        return returnLossMask;
     }
 
     public long getDepositCursor() {

@@ -62,32 +62,22 @@ final class OwnerCalls {
         }
         long nonce = parameters.getLong("nonce");
         var signature = new Ed25519Signature(parameters.getSignature("ownerSignature"));
-        CompletableFuture<Boolean> maySubmitTwice = request.clientTransferId().isEmpty()
-                ? CompletableFuture.completedFuture(false)
-                : hasPermanentIds(account).thenApply(isPermanent -> !isPermanent);
-        return maySubmitTwice
-                .thenCompose(mustHold -> {
-                    if (mustHold) {
-                        ticket.holdLaterCalls();
+        return account.getPublicKey()
+                .thenCompose(key -> submitCommand(
+                        account,
+                        ticket,
+                        request.encodeCommand(key.exchangeId(), key.keyId(), key.publicKey(), nonce, _ -> signature)))
+                .thenApply(result -> {
+                    // Earlier rules cannot store the id, so without it a retry with a new nonce would execute again.
+                    if (result.code() == ResultCode.MALFORMED
+                            && !request.clientTransferId().isEmpty()) {
+                        throw new ApiException(
+                                ApiException.OUTCOME_UNKNOWN,
+                                "An owner key's clientTranId needs rules version " + PERMANENT_ID_RULES_VERSION
+                                        + ". This call moved nothing, but an earlier attempt may have."
+                                        + " Repeat the first attempt's nonce and ownerSignature without clientTranId.");
                     }
-                    return account.getPublicKey();
-                })
-                .thenCompose(key -> {
-                    Function<OwnerRequest, CompletableFuture<CommandResult>> submitter = attempt -> submitCommand(
-                            account,
-                            ticket,
-                            attempt.encodeCommand(
-                                    key.exchangeId(), key.keyId(), key.publicKey(), nonce, _ -> signature));
-                    // Rules before version 6 reject the id, which is not signed. Without it, the nonce identifies a
-                    // repeat.
-                    return submitter
-                            .apply(request)
-                            .thenCompose(result -> result.code() == ResultCode.MALFORMED
-                                            && !request.clientTransferId().isEmpty()
-                                    ? submitter.apply(OwnerRequest.transferCash(
-                                            request.accountId(), request.targetId(), request.amount()))
-                                    : CompletableFuture.completedFuture(result))
-                            .thenApply(OwnerCalls::checkResult);
+                    return checkResult(result);
                 });
     }
 

@@ -75,7 +75,6 @@ public final class CallSequencer {
         private final StepQueue.Step result;
         private final CompletableFuture<Boolean> nextCallAdded;
         private Runnable submitCheck = () -> {};
-        private boolean holdsLaterCalls;
 
         private Ticket(
                 CallSequencer owner,
@@ -99,11 +98,6 @@ public final class CallSequencer {
             submitCheck = check;
         }
 
-        /** Makes later calls wait until {@link #release}, for a call that may submit again after a result. */
-        public void holdLaterCalls() {
-            holdsLaterCalls = true;
-        }
-
         /** Runs {@code submitter}, which must submit all of the call's commands before it returns, after the earlier calls' own. */
         public <T> CompletableFuture<T> submitInOrder(Supplier<CompletableFuture<T>> submitter) {
             return waitForEarlierSubmissions().thenCompose(_ -> {
@@ -113,9 +107,7 @@ public final class CallSequencer {
                         return submitter.get();
                     });
                 } finally {
-                    if (!holdsLaterCalls) {
-                        submission.markDone();
-                    }
+                    submission.markDone();
                 }
             });
         }

@@ -38,7 +38,7 @@ class TransferReplayTest {
     }
 
     @Test
-    void executesAnOwnersTransferBeforeTheNextCallOfItsConnection() throws Exception {
+    void refusesAnOwnersClientIdAndExecutesTheNextCallOfItsConnection() throws Exception {
         orders.rulesVersion = 5;
         ApiKey ownerKey = ApiKey.derive(WebFixture.MASTER_SECRET, Limits.FIRST_OWNER_KEY_ID);
         byte[] exchangeId = "test".getBytes(UTF_8);
@@ -67,11 +67,11 @@ class TransferReplayTest {
         TestConnection.Response response;
         do {
             response = connection.call(request);
-        } while (response.status() == 503);
+        } while (response.status() == 503 && !response.body().toString().contains("-1007"));
 
-        assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
+        assertThat(response.status()).as("%s", response.body()).isEqualTo(503);
+        assertThat(response.body().toString()).contains("-1007", "clientTranId needs rules version 6");
 
-        orders.ownerNonces.clear();
         fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
         String nextRequest = fixture.signRequest(
                         ownerKey,
@@ -82,7 +82,7 @@ class TransferReplayTest {
                 .replace("/fapi/", "/sapi/");
         connection.sendRequests(request, nextRequest);
 
-        assertThat(connection.readStatuses(2)).containsOnly(200);
-        assertThat(orders.ownerNonces).containsExactly(1L, 2L);
+        assertThat(connection.readStatuses(2)).containsExactly(503, 200);
+        assertThat(orders.ownerNonces).containsExactly(2L);
     }
 }

@@ -59,6 +59,7 @@ public final class Upgrade {
     private final Deployment deployment;
     private final Registry registry;
     private boolean adoptsState;
+    private boolean acceptsLoss;
 
     public Upgrade(LocalCluster cluster) {
         this(cluster, HttpRegistry.createClient(cluster.getDeployment()));
@@ -73,6 +74,12 @@ public final class Upgrade {
     /** Sets whether the clusters that this object creates {@linkplain ClusterConfig#adoptsState adopt the state}. */
     public Upgrade setAdoptsState(boolean isAdopting) {
         adoptsState = isAdopting;
+        return this;
+    }
+
+    /** Sets whether this object's handoffs to earlier rules may drop state. */
+    public Upgrade setAcceptsLoss(boolean isAccepting) {
+        acceptsLoss = isAccepting;
         return this;
     }
 
@@ -203,6 +210,12 @@ public final class Upgrade {
                 standby.rulesVersion(),
                 handoffEpoch,
                 standby.adoptsState());
+        var consent = new ReturnConsent(cluster, standby.sourceGeneration(), standby.rulesVersion());
+        if (acceptsLoss) {
+            consent.sendConsent(announcement.id());
+        } else {
+            consent.checkUnneeded();
+        }
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
             approveWithLocalKeys(standby, announcement.id());

@@ -29,6 +29,7 @@ public final class UpgradeRun {
     private UpgradeStatus.@Nullable Stage reportedStage;
     private long reportedNs;
     private boolean restartsArchives;
+    private boolean acceptsLoss;
 
     /** Creates a run that writes lines to {@code progress}, and fails if it takes longer than {@code timeout}. */
     public UpgradeRun(LocalCluster cluster, Duration timeout, Consumer<String> progress) {
@@ -44,6 +45,13 @@ public final class UpgradeRun {
         return this;
     }
 
+    /** See {@link Upgrade#setAcceptsLoss}. */
+    public UpgradeRun setAcceptsLoss(boolean isAccepting) {
+        acceptsLoss = isAccepting;
+        upgrade.setAcceptsLoss(isAccepting);
+        return this;
+    }
+
     /** Sets whether the archives get the new build after the handoff. The retirement needs them, and may have to wait. */
     UpgradeRun setRestartsArchives(boolean isRestarting) {
         restartsArchives = isRestarting;
@@ -52,6 +60,9 @@ public final class UpgradeRun {
 
     /** Upgrades to the build of {@code launcher}, and returns the new generation. On a failure both clusters keep running. */
     public int upgradeOperators(int operatorCount, JavaLauncher launcher, int rulesVersion) {
+        if (!acceptsLoss) {
+            new ReturnConsent(cluster, upgrade.findActiveGeneration(), rulesVersion).checkUnneeded();
+        }
         FirstArchive.startIfRequired(cluster, upgrade.findActiveGeneration());
         int generation = upgrade.startStandby(operatorCount, launcher, rulesVersion);
         for (int abortCount = 0; !attemptHandoff(generation); ) {
