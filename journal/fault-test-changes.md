@@ -399,3 +399,10 @@ Model testers read these changes.
 | Two tests of `OwnerWalletTest` hand the owners to the registry | They could not see [a stale source](bugs/r6-registry2-03-stale-state-orphans-owner.md), which now has its own test |
 
 Nobody else has read the changes of `JournalGrowthTest` and `MarginWaiverSearchTest`, the wait for a flush in `StatementSecretBackupTest`, all of the helpers that moved out of `BalanceStoreTest`, or the field `isLeader` in the mock status of `LayoutCheckTest`.
+
+## Consent for a return to earlier rules
+
+| Change | Reason |
+| --- | --- |
+| `TransferOutcomeTest.anIdOutlastsAReturnToEarlierRules`, `InsuranceCapScenarioTest.drawsOfTheWindowOutlastTheEarliestPossibleReturn` and `ProvisionalDeficitScenarioTest.returnWithoutConsentKeepsTheCapForAnOpenClaim` make the return that a handoff without consent allows | They were expected failures that forced the return. Their checks of cash stay. They skip the reference engine's own run, and the last no longer asserts version 4 |
+| `TransferReplayTest` expects -1007 for an owner's `clientTranId` under rules version 5 | It expected the transfer to execute without the id |
