@@ -1,6 +1,6 @@
 # A resent cancel-all executes twice, and cancels later orders
 
-State: open. It is fixed at one gateway, but not across gateways and for the listen key.
+State: fixed for cancels from rules version 6 on. It is open for the listen key behind a proxy that keeps its connection open.
 
 **Found by** a model tester, with Binance's SDK behind a proxy that delayed one request by 2.5 s.
 
@@ -8,14 +8,19 @@ State: open. It is fixed at one gateway, but not across gateways and for the lis
 
 **Cause.** `RecentCancels` submitted every attempt within the receive window. That is harmless only for a cancel that names an order.
 
-**Fix.** The gateway keeps each successful cancel-all for 12 s, under its endpoint and signature, and repeats that reply to another connection. It checks directly before the submission, and so after the read of the stops.
+**Fix.** The gateway derives an id from the signature and endpoint, and the new command `MassCancelOnce` keeps it in the engine. A repeat cancels nothing, and succeeds only if no selected order is open; otherwise it is -1021.
+So does an attempt after its receive window. Two real calls can have one signature, so a repeat executes until 250 ms after the last moment that its `timestamp` can denote. The engine checks that time, because an attempt can also wait inside the exchange.
+The gateway drops a `DELETE v1/listenKey` whose connection has closed before its submission, as that of an abandoned attempt has.
 
-**Cost.** Equal calls that are signed in one millisecond and sent on different connections count as one.
+**Cost.** One idempotency entry for 10 minutes for each call, which a return to rules version 4 counts as a transfer's. None is kept under memory pressure, so that cancels cannot use up an account's room for withdrawals.
+A cancel of all stops takes one more command. A second real call with one signature that executes after the deadline is -1021 if it has orders to cancel, and so is a resend after other orders were placed.
+A client that resends within the deadline is not protected. Under rules version 5 each attempt in the window executes, as in that release. A client that closes its connection without awaiting the reply may keep its listen key.
 
-**Rejected.** Repeating the reply on the same connection too would skip the second of two pipelined calls of one millisecond, and leave the order between them open.
+**Failed attempt.** The gateway repeated a cancel-all's reply to other connections. That did nothing across gateways, and it reported success for the second real call of a client with whole-second timestamps and left its order open.
 
-**Open.** An attempt executes again at another gateway, or if a proxy forwards both attempts on one connection. The engine would have to keep the call's signature.
-`DELETE v1/listenKey` has no signature or timestamp, so its resend equals a new call.
+**Rejected.** Sparing the orders that are newer than `timestamp` leaves older orders open if the client's clock is behind.
 
-**Tests.** `CallEffectTest.cancelsNothingForALateAttemptOfACancelAll`, `executesBothCancelAllCallsOfOneMillisecondAndConnection` and `executesCancelAllCallsWithOneSignatureAtBothEndpoints`.
-`cancelsNothingForALateAttemptOfACancelAllAtAnotherGateway` is expected to fail.
+**Open.** `DELETE v1/listenKey` has no parameter, so behind such a proxy a late attempt and a new call are the same bytes on the same connection. No server can tell them apart.
+
+**Tests.** `CancelAllTest`, `MassCancelOnceTest`, `CallEffectTest.executesBothCancelAllCallsOfOneSecondOnTwoConnections` and `ListenKeyTest.survivesADeletionWhoseClientHasClosedItsConnection`.
+`ListenKeyTest.survivesALateDeletionOnAnOpenConnection` is expected to fail.

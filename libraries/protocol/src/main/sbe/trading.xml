@@ -280,6 +280,16 @@
     <field name="marketId" id="1" type="uint16"/>
     <field name="side" id="2" type="SideFilter"/>
   </sbe:message>
+  <!-- MassCancel of both sides of one market, for a client without sequence numbers. The account keeps callId for 10 minutes. A
+       command with a kept callId that executes after repeatDeadlineMs cancels nothing, and is ALREADY_EXISTS. isDryRun keeps callId
+       and cancels nothing. The Result value is the number of selected orders that were open. -->
+  <sbe:message name="MassCancelOnce" id="66" sinceVersion="5">
+    <field name="callId" id="1" type="int64"/>
+    <field name="repeatDeadlineMs" id="2" type="int64"/>
+    <field name="marketId" id="3" type="uint16"/>
+    <field name="sparesStops" id="4" type="Flag"/>
+    <field name="isDryRun" id="5" type="Flag"/>
+  </sbe:message>
   <!-- SetDeadManSwitch, but orders with a trigger stay open when it fires. Either message replaces the switch of marketId. -->
   <sbe:message name="SetDeadManSwitchSparingStops" id="17" sinceVersion="4">
     <field name="marketId" id="1" type="uint16"/>

@@ -20,6 +20,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceEncoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsEncoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
@@ -172,6 +173,22 @@ public final class Commands {
         return append(list.begin(new MassCancelEncoder())
                 .marketId(checkMarketId(marketId))
                 .side(side));
+    }
+
+    /**
+     * Cancels the orders of one market, unless a command had {@code callId} in the last 10 minutes and {@code repeatDeadlineMs} has
+     * passed. That is {@code ALREADY_EXISTS}. The result's value counts the selected orders. Needs rules version 6.
+     *
+     * @param isDryRun only records {@code callId}
+     */
+    public Commands cancelAllOrdersOnce(
+            long callId, long repeatDeadlineMs, int marketId, boolean sparesStops, boolean isDryRun) {
+        return append(list.begin(new MassCancelOnceEncoder())
+                .callId(callId)
+                .repeatDeadlineMs(repeatDeadlineMs)
+                .marketId(checkMarketId(marketId))
+                .sparesStops(sparesStops ? Flag.YES : Flag.NO)
+                .isDryRun(isDryRun ? Flag.YES : Flag.NO));
     }
 
     /** Cancels the account's orders unless called again within {@code timeoutMs}; 0 disarms the switch. */

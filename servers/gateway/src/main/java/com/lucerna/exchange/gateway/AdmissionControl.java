@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsDecoder;
@@ -89,6 +90,7 @@ final class AdmissionControl {
             case CancelOrderDecoder.TEMPLATE_ID,
                     CancelMatchingOrderDecoder.TEMPLATE_ID,
                     MassCancelDecoder.TEMPLATE_ID,
+                    MassCancelOnceDecoder.TEMPLATE_ID,
                     UpdateListenKeyDecoder.TEMPLATE_ID,
                     MassCancelSparingStopsDecoder.TEMPLATE_ID,
                     SetDeadManSwitchSparingStopsDecoder.TEMPLATE_ID,

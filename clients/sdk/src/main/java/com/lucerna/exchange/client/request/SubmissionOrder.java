@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceStopOrderDecoder;
@@ -65,6 +66,7 @@ public final class SubmissionOrder {
                     PlaceStopOrderDecoder.TEMPLATE_ID -> BatchKind.PLACEMENT;
             case CancelOrderDecoder.TEMPLATE_ID,
                     CancelMatchingOrderDecoder.TEMPLATE_ID,
+                    MassCancelOnceDecoder.TEMPLATE_ID,
                     MassCancelDecoder.TEMPLATE_ID -> BatchKind.CANCELLATION;
             default -> BatchKind.OTHER;
         };

@@ -54,6 +54,14 @@ public final class VoidedOrders {
         return voidOrdersUpTo(position, side, reason, lastOrderId, sparesStops);
     }
 
+    /** Returns the result that {@link #voidOrders} would have. */
+    public int countUnvoidedOrders(long position, int side, boolean sparesStops) {
+        int orderCount = PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, side));
+        return orderCount > 0 && sparesStops
+                ? orderCount - StopSideRecord.ACTIVE_COUNT.get(stopSides.getSide(position, side))
+                : orderCount;
+    }
+
     /** As {@link #voidOrders}, but leaves the orders after {@code lastOrderId} open, and takes time for each of those. */
     public int voidOrdersUpTo(long position, int side, OrderReason reason, long lastOrderId, boolean sparesStops) {
         long sideBlock = PositionRecord.getSideBlock(position, side);

@@ -29,6 +29,7 @@ import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.OwnerRequestDecoder;
@@ -189,6 +190,8 @@ final class CommandDispatcher {
             case SetDeadManSwitchSparingStopsDecoder.TEMPLATE_ID ->
                 massCancels.setDeadManSwitch(
                         accountId, input.wrapDecoder(deadManSwitch, message), /* sparesStops= */ true);
+            case MassCancelOnceDecoder.TEMPLATE_ID ->
+                massCancels.cancelOrdersOnce(accountId, input.wrapDecoder(new MassCancelOnceDecoder(), message));
             case SetDisconnectScopeDecoder.TEMPLATE_ID -> {
                 input.wrapDecoder(disconnectScope, message);
                 state.sessions.setDisconnectScope(

@@ -91,6 +91,11 @@ public final class Caller {
         return policy.history().historyId();
     }
 
+    /** Any thread may call it. */
+    public boolean isConnected() {
+        return channel.isActive();
+    }
+
     public Object getSource() {
         return source;
     }

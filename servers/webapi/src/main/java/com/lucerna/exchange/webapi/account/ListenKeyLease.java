@@ -12,6 +12,7 @@ import com.lucerna.exchange.webapi.session.ListenKeyState;
 import com.lucerna.exchange.webapi.session.RulesTracker;
 import com.lucerna.exchange.webapi.session.SharedRead;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.EpochClock;
 
 /** This gateway's view of an API key's listen key, which the engine owns. Every open stream belongs to {@link #generation}. */
@@ -56,8 +57,17 @@ public final class ListenKeyLease {
         });
     }
 
-    public CompletableFuture<?> deleteKey() {
-        return executeAction(ListenKeyAction.DELETE);
+    /**
+     * Deletes nothing unless {@code isCallerConnected} holds after the read of the rules version. The call has no signature, so only
+     * its closed connection marks an attempt that the client has abandoned, and that could delete the next listen key.
+     */
+    public CompletableFuture<?> deleteKey(BooleanSupplier isCallerConnected) {
+        return timeouts.limitWait(rules.readVersion()).thenCompose(version -> {
+            if (!isCallerConnected.getAsBoolean()) {
+                throw new ApiException(ApiException.REFUSED, "refused: the client has closed the connection");
+            }
+            return executeAction(ListenKeyAction.DELETE, version);
+        });
     }
 
     /**
@@ -93,8 +103,11 @@ public final class ListenKeyLease {
     }
 
     private CompletableFuture<ListenKeyState> executeAction(ListenKeyAction action) {
-        return timeouts.limitWait(rules.readVersion())
-                .thenCompose(version -> version > LoginRegisters.MAX_RULES_VERSION
+        return timeouts.limitWait(rules.readVersion()).thenCompose(version -> executeAction(action, version));
+    }
+
+    private CompletableFuture<ListenKeyState> executeAction(ListenKeyAction action, int rulesVersion) {
+        return (rulesVersion > LoginRegisters.MAX_RULES_VERSION
                         ? submitCommand(action)
                         : legacyRegisters.updateListenKey(action))
                 .thenApply(this::applyState);

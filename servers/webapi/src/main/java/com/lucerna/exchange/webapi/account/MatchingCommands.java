@@ -27,8 +27,13 @@ public final class MatchingCommands {
 
     /** Returns whether the commands may be submitted. That is false if the rules version cannot be read. */
     public CompletableFuture<Boolean> checkSupport() {
+        return checkSupport(MIN_RULES_VERSION);
+    }
+
+    /** As {@link #checkSupport()}, for a command that needs {@code minRulesVersion}. */
+    public CompletableFuture<Boolean> checkSupport(int minRulesVersion) {
         return timeouts.limitWait(rules.getVersion())
-                .thenApply(version -> version >= MIN_RULES_VERSION)
+                .thenApply(version -> version >= minRulesVersion)
                 .exceptionally(_ -> false);
     }
 

@@ -10,8 +10,6 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.call.ReceiveWindow;
-import com.lucerna.exchange.webapi.session.CallSequencer;
-import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,14 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.EpochClock;
-import tools.jackson.databind.JsonNode;
 
 /** Submits the cancels of one key, so that a client that resends a call after a timeout gets its first attempt's success. */
 public final class RecentCancels {
     /** Exceeds the receive window of a call plus the lifetime of its command. */
     private static final long RETENTION_MS = 12_000;
 
-    /** One order of one signed call. A cancel of all orders has neither id. */
+    /** One order of one signed call. */
     public record CancelKey(
             String signature, String requestId, ReceiveWindow window, long orderId, String clientOrderId) {
         public CancelKey(Parameters call, long orderId, String clientOrderId) {
@@ -43,12 +40,6 @@ public final class RecentCancels {
 
     private record Success(CommandResult result, long timeMs) {}
 
-    /** A signature does not cover the endpoint. */
-    private record CancelAllKey(String endpoint, CancelKey call) {}
-
-    private record CancelAllReply(JsonNode body, CallSequencer sequencer, long timeMs) {}
-
-    private final SequencedMap<CancelAllKey, CancelAllReply> cancelAllReplies = new LinkedHashMap<>();
     private final SequencedMap<CancelKey, Success> successes = new LinkedHashMap<>();
     private final LongHashSet cancelledOrderIds = new LongHashSet();
     private final Map<CancelKey, Integer> pendingCountsByKey = new HashMap<>();
@@ -80,33 +71,6 @@ public final class RecentCancels {
                 .thenCompose(result -> result.code() == ResultCode.ORDER_NOT_OPEN
                         ? findSuccess(key, orderReader).thenApply(success -> success.orElse(result))
                         : CompletableFuture.completedFuture(result));
-    }
-
-    /** As the other overload, for a cancel of all orders, which is recognized only at this gateway. */
-    public CompletableFuture<CommandResult> submitCancel(
-            CancelKey key, Supplier<CompletableFuture<CommandResult>> submitter) {
-        return submitCancel(key, submitter, () -> CompletableFuture.completedFuture(Optional.empty()));
-    }
-
-    /**
-     * Runs {@code submitter} in the order of {@code ticket}, unless the call has succeeded on another connection: a late attempt
-     * would cancel the orders that followed that reply. On the same connection, an equal signature is a second call of the same
-     * millisecond, because a client that resends closes its connection.
-     */
-    public CompletableFuture<JsonNode> submitCancelAll(
-            String endpoint, Ticket ticket, Parameters call, Supplier<CompletableFuture<JsonNode>> submitter) {
-        var key = new CancelAllKey(endpoint, new CancelKey(call, 0, ""));
-        return ticket.submitInOrder(() -> {
-            CancelAllReply reply = cancelAllReplies.get(key);
-            if (reply != null && !reply.sequencer().equals(ticket.getSequencer())) {
-                return CompletableFuture.completedFuture(reply.body());
-            }
-            return submitter.get().thenApply(body -> {
-                removeExpiredEntries();
-                cancelAllReplies.putLast(key, new CancelAllReply(body, ticket.getSequencer(), clock.time()));
-                return body;
-            });
-        });
     }
 
     private CompletableFuture<CommandResult> recordOutcome(CancelKey key, CompletableFuture<CommandResult> outcome) {
@@ -174,10 +138,6 @@ public final class RecentCancels {
                 && Math.abs(nowMs - successes.firstEntry().getValue().timeMs()) > RETENTION_MS) {
             cancelledOrderIds.remove(
                     successes.pollFirstEntry().getValue().result().orderId());
-        }
-        while (!cancelAllReplies.isEmpty()
-                && Math.abs(nowMs - cancelAllReplies.firstEntry().getValue().timeMs()) > RETENTION_MS) {
-            cancelAllReplies.pollFirstEntry();
         }
     }
 }

@@ -8,6 +8,10 @@ public record ReceiveWindow(long timestampMs, long windowMs) {
     private static final long MAX_CLOCK_LEAD_MS = 1_000;
     private static final long COMMAND_LIFETIME_MS = 5_000;
     private static final long MAX_RESEND_AGE_MS = 60_000;
+    private static final long SECOND_MS = 1_000;
+
+    /** Above the usual time from a signature to its execution, and below the timeouts after which clients resend. */
+    private static final long MAX_TRANSIT_MS = 250;
 
     public static ReceiveWindow fromParameters(Parameters parameters) {
         long windowMs = Math.clamp(parameters.getLong("recvWindow", MAX_WINDOW_MS), 0, MAX_WINDOW_MS);
@@ -35,6 +39,11 @@ public record ReceiveWindow(long timestampMs, long windowMs) {
     public boolean allowsExecutionAt(long logTimeMs) {
         return logTimeMs >= timestampMs - MAX_CLOCK_LEAD_MS
                 && logTimeMs <= timestampMs + windowMs + COMMAND_LIFETIME_MS;
+    }
+
+    /** Returns the time until which an equal call counts as a new one, because a client can sign two with one timestamp. */
+    public long computeRepeatDeadlineMs() {
+        return timestampMs + (timestampMs % SECOND_MS == 0 ? SECOND_MS : 0) + MAX_TRANSIT_MS;
     }
 
     public ApiException createTimeError(long nowMs) {

@@ -118,20 +118,21 @@ public final class AlgoOrderEndpoints {
         var scope = new Parameters(Map.of("symbol", parameters.getText("symbol")));
         return ticket.waitForEarlierResults()
                 .thenCompose(_ -> account.limitLists(() -> orders.readStops(account, scope)))
-                .thenCompose(open -> account.recentCancels.submitCancelAll(
-                        "algoOpenOrders",
-                        ticket,
-                        parameters,
-                        () -> Futures.collectAll(open.stream()
-                                        .filter(order -> order.triggerPriceTicks() != 0)
-                                        .map(order -> tryCancel(account, parameters, order))
-                                        .toList())
-                                .thenApply(outcomes -> {
-                                    checkCancels(outcomes);
-                                    return Json.createObject()
-                                            .put("code", 200)
-                                            .put("msg", "All open conditional orders are cancelled.");
-                                })));
+                .thenApply(open -> open.stream()
+                        .filter(order -> order.triggerPriceTicks() != 0)
+                        .toList())
+                .thenCompose(stops -> new CancelAllCall(
+                                account, "algoOpenOrders", parameters, orders.getMarketId(scope))
+                        .recordCall(stops.size())
+                        .thenCompose(_ -> ticket.submitInOrder(() -> Futures.collectAll(stops.stream()
+                                .map(order -> tryCancel(account, parameters, order))
+                                .toList()))))
+                .thenApply(outcomes -> {
+                    checkCancels(outcomes);
+                    return Json.createObject()
+                            .put("code", 200)
+                            .put("msg", "All open conditional orders are cancelled.");
+                });
     }
 
     /** Throws the first error if no cancel took or may take effect, and an unknown outcome for any other failure. */

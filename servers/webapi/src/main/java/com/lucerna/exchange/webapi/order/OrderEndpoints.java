@@ -8,7 +8,6 @@ import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
-import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.RecentCancels.CancelKey;
 import com.lucerna.exchange.webapi.account.WebAccount;
@@ -261,21 +260,9 @@ public final class OrderEndpoints {
         parameters.checkNames(Set.of("symbol", "spareStops"));
         boolean sparesStops = parameters.getFlag("spareStops");
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenApply(market -> sparesStops
-                        ? new Commands().cancelAllOrdersSparingStops(market.getId(), SideFilter.BOTH)
-                        : new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
-                .thenCompose(command -> account.recentCancels.submitCancelAll(
-                        "allOpenOrders",
-                        ticket,
-                        parameters,
-                        () -> account.recentCancels
-                                .submitCancel(
-                                        new CancelKey(parameters, 0, ""),
-                                        () -> account.session.submit(command).getFirst())
-                                .thenApply(OrderResults::checkResult)
-                                .thenApply(_ -> Json.createObject()
-                                        .put("code", 200)
-                                        .put("msg", "All open orders are cancelled."))));
+                .thenCompose(market -> new CancelAllCall(account, "allOpenOrders", parameters, market.getId())
+                        .cancelOrders(ticket, sparesStops))
+                .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "All open orders are cancelled."));
     }
 
     public CompletableFuture<JsonNode> setCountdown(WebAccount account, Ticket ticket, Parameters parameters) {

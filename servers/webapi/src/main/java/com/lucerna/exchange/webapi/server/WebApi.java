@@ -158,9 +158,14 @@ public final class WebApi {
                 (account, formatter) -> account.waitForStream()
                         .thenCompose(_ -> account.listenKeyLease.renewKey())
                         .thenApply(formatter));
-        addUnsigned(
+        routes.put(
                 "DELETE /fapi/v1/listenKey",
-                (account, _) -> account.listenKeyLease.deleteKey().thenApply(_ -> Json.createObject()));
+                (call, caller) -> callUnsigned(
+                        call,
+                        caller,
+                        (account, _) -> account.listenKeyLease
+                                .deleteKey(caller::isConnected)
+                                .thenApply(_ -> Json.createObject())));
     }
 
     private void addAlgoOrderRoutes(AlgoOrderEndpoints orders) {
@@ -297,7 +302,7 @@ public final class WebApi {
         });
     }
 
-    /** The endpoint must submit through {@code RecentCancels}, which checks the receive window. */
+    /** The endpoint must submit through {@code RecentCancels} or {@code CancelAllCall}, which check the receive window. */
     private void addCancel(String route, CommandEndpoint endpoint) {
         routes.put(route, (call, caller) -> startCommand(call, caller, caller.authenticateCancel(call), endpoint));
     }
@@ -314,17 +319,22 @@ public final class WebApi {
     /** The endpoint gets the function that formats the listen key of a generation. These calls run one at a time, and hold up no order. */
     private void addUnsigned(
             String route, BiFunction<WebAccount, Function<Integer, JsonNode>, CompletableFuture<JsonNode>> endpoint) {
-        routes.put(route, (call, caller) -> {
-            ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
-            CallSequencer sequencer = caller.getListenKeySequencer();
-            Function<Integer, JsonNode> formatter = generation -> Json.createObject()
-                    .put("listenKey", new ListenKey(key, generation).computeToken(caller.getHistoryId()));
-            return callPrivate(sessions -> sessions.startListenKeyCall(
-                    key,
-                    sequencer,
-                    (account, ticket) ->
-                            ticket.waitForEarlierResults().thenCompose(_ -> endpoint.apply(account, formatter))));
-        });
+        routes.put(route, (call, caller) -> callUnsigned(call, caller, endpoint));
+    }
+
+    private CompletableFuture<byte[]> callUnsigned(
+            ApiCall call,
+            Caller caller,
+            BiFunction<WebAccount, Function<Integer, JsonNode>, CompletableFuture<JsonNode>> endpoint) {
+        ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
+        CallSequencer sequencer = caller.getListenKeySequencer();
+        Function<Integer, JsonNode> formatter = generation -> Json.createObject()
+                .put("listenKey", new ListenKey(key, generation).computeToken(caller.getHistoryId()));
+        return callPrivate(sessions -> sessions.startListenKeyCall(
+                key,
+                sequencer,
+                (account, ticket) ->
+                        ticket.waitForEarlierResults().thenCompose(_ -> endpoint.apply(account, formatter))));
     }
 
     private CompletableFuture<byte[]> callPrivate(Function<AccountSessions, CompletableFuture<JsonNode>> call) {

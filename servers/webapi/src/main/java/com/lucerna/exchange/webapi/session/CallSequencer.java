@@ -62,14 +62,13 @@ public final class CallSequencer {
     public Ticket addCall(CallTimeouts timeouts) {
         CompletableFuture<Boolean> callAdded = nextCallAdded;
         nextCallAdded = new CompletableFuture<>();
-        var ticket = new Ticket(this, timeouts, submissions.addStep(), results.addStep(), nextCallAdded);
+        var ticket = new Ticket(timeouts, submissions.addStep(), results.addStep(), nextCallAdded);
         callAdded.complete(true);
         return ticket;
     }
 
     /** One call's position in the order. A wait that times out refuses the call, which has had no effect then. */
     public static final class Ticket {
-        private final CallSequencer owner;
         private final CallTimeouts timeouts;
         private final StepQueue.Step submission;
         private final StepQueue.Step result;
@@ -77,7 +76,6 @@ public final class CallSequencer {
         private Runnable submitCheck = () -> {};
 
         private Ticket(
-                CallSequencer owner,
                 CallTimeouts timeouts,
                 StepQueue.Step submission,
                 StepQueue.Step result,
@@ -86,11 +84,6 @@ public final class CallSequencer {
             this.timeouts = timeouts;
             this.submission = submission;
             this.result = result;
-            this.owner = owner;
-        }
-
-        public CallSequencer getSequencer() {
-            return owner;
         }
 
         /** {@code check} runs directly before each submission, and prevents it by throwing. */

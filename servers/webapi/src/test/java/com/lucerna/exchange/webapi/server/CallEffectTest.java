@@ -368,8 +368,7 @@ class CallEffectTest {
                 "v1/order orderId=1",
                 "v1/batchOrders symbol=M1&orderIdList=[1]",
                 "v1/algoOrder algoId=1",
-                "v1/algoOpenOrders symbol=M1",
-                "v1/allOpenOrders symbol=M1"
+                "v1/algoOpenOrders symbol=M1"
             })
     void answersALateCancelOnlyFromItsEarlierAttempt(String call) throws IOException {
         orders.addOrder(1, "a", 5, 9);
@@ -389,14 +388,14 @@ class CallEffectTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"v1/allOpenOrders", "v1/algoOpenOrders"})
-    void cancelsNothingForALateAttemptOfACancelAll(String path) throws Exception {
+    void executesBothCancelAllCallsOfOneSecondOnTwoConnections(String path) throws Exception {
         String request = fixture.signRequest("DELETE", path, "symbol=M1");
-        JsonNode firstReply = connection.call(request).body();
+        assertThat(connection.call(request).status()).isEqualTo(200);
         advanceClock(500);
-        assertThat(sendCall("POST", "v1/algoOrder", STOP + "later").status()).isEqualTo(200);
+        assertThat(sendCall("POST", "v1/algoOrder", STOP + "stop").status()).isEqualTo(200);
 
-        assertThat(fixture.connectTrader().call(request).body()).isEqualTo(firstReply);
-        assertThat(orders.effects).endsWith("place later");
+        assertThat(fixture.connectTrader().call(request).status()).isEqualTo(200);
+        assertThat(orders.effects.getLast()).startsWith("cancel");
     }
 
     @ParameterizedTest
@@ -417,21 +416,6 @@ class CallEffectTest {
         fixture.connectTrader().call(fixture.signRequest("DELETE", "v1/allOpenOrders", "symbol=M1"));
 
         assertThat(orders.effects).containsExactly("cancel all");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-web2-01-resent-cancel-all-executes-twice", message = "effects at the other gateway")
-    void cancelsNothingForALateAttemptOfACancelAllAtAnotherGateway() throws Exception {
-        String request = fixture.signRequest("DELETE", "v1/allOpenOrders", "symbol=M1");
-        assertThat(connection.call(request).status()).isEqualTo(200);
-
-        try (var other = new WebFixture()) {
-            other.shard.orders.addOrder(1, "later", 5, 0).updateTimeMs = fixture.nowMs + 2_000;
-            assertThat(other.connectTrader().call(request).status()).isEqualTo(200);
-            assertThat(other.shard.orders.effects)
-                    .as("effects at the other gateway")
-                    .isEmpty();
-        }
     }
 
     @Test

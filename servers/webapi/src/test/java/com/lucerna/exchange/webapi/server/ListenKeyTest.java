@@ -2,11 +2,14 @@ package com.lucerna.exchange.webapi.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.ListenKeyRegister;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ListenKeyEndedEncoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,39 @@ class ListenKeyTest {
         assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
         assertThat(fixture.shard.orders.effects).containsExactly("RENEW listen key");
         assertThat(fixture.shard.connectionNumbersBySlot).doesNotContainKey(ListenKeyRegister.SLOT);
+    }
+
+    @Test
+    void survivesADeletionWhoseClientHasClosedItsConnection() throws Exception {
+        fixture.shard.orders.rulesVersion = 5;
+        TestConnection abandoned = fixture.connectTrader();
+        fixture.runOnShard(() -> fixture.reads.deferReads(ExchangeQueryDecoder.TEMPLATE_ID));
+        abandoned.sendRequests(fixture.signRequest("DELETE", "v1/listenKey", ""));
+        var deferredCount = new AtomicInteger();
+        while (deferredCount.get() == 0) {
+            fixture.runOnShard(() -> deferredCount.set(fixture.reads.getDeferredCount()));
+        }
+        abandoned.closeAndWait();
+        fixture.runOnShard(fixture.reads::resumeReads);
+
+        createListenKey();
+
+        assertThat(fixture.shard.orders.effects).containsExactly("CREATE listen key");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-web2-01-resent-cancel-all-executes-twice", message = "renewal of the next listen key")
+    void survivesALateDeletionOnAnOpenConnection() throws Exception {
+        createListenKey();
+        String request = fixture.signRequest("DELETE", "v1/listenKey", "");
+        connection.call(request);
+        createListenKey();
+
+        connection.call(request);
+
+        assertThat(sendCall("PUT").status())
+                .as("renewal of the next listen key")
+                .isEqualTo(200);
     }
 
     private void advanceMinutes(int minutes) {

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -28,6 +29,8 @@ import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -55,6 +58,9 @@ final class ScriptedOrders {
     /** The nonce of each owner request that executed. */
     final List<Long> ownerNonces = new CopyOnWriteArrayList<>();
 
+    final Set<Long> cancelCallIds = ConcurrentHashMap.newKeySet();
+
+    volatile long logTimeMs;
     volatile int rulesVersion = 4;
     volatile boolean hasTradeScope = true;
     volatile Runnable queryListener = () -> {};
@@ -147,7 +153,25 @@ final class ScriptedOrders {
                     effects.add("withdraw " + clientId);
                 }
             }
+            case MassCancelOnceDecoder.TEMPLATE_ID ->
+                cancelOnce(wrapDecoder(new MassCancelOnceDecoder(), frame, offset), result);
             default -> effects.add("cancel all");
+        }
+    }
+
+    private void cancelOnce(MassCancelOnceDecoder command, ResultEncoder result) {
+        if (rulesVersion < 6) {
+            result.code(ResultCode.MALFORMED);
+            return;
+        }
+        List<Order> open = orders.stream()
+                .filter(order -> order.status != OrderStatus.CANCELLED && order.marketId == command.marketId())
+                .toList();
+        result.value(open.size());
+        if (!cancelCallIds.add(command.callId()) && logTimeMs > command.repeatDeadlineMs()) {
+            result.code(ResultCode.ALREADY_EXISTS);
+        } else if (command.isDryRun() == Flag.NO) {
+            open.forEach(order -> changeOrder(order.orderId, "", "cancel", OrderStatus.CANCELLED, result));
         }
     }
 

@@ -135,6 +135,12 @@ final class TestConnection implements AutoCloseable {
         return message;
     }
 
+    /** Ends the output, and waits until the server has closed the connection too. */
+    void closeAndWait() throws IOException {
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+    }
+
     @Override
     public void close() throws IOException {
         tcpSocket.close();

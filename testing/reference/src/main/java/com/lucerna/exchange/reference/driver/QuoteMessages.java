@@ -1,6 +1,7 @@
 package com.lucerna.exchange.reference.driver;
 
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceEncoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsEncoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteEncoder;
 import com.lucerna.exchange.protocol.sbe.QuoteGroupQueryEncoder;
@@ -58,6 +59,17 @@ public final class QuoteMessages {
         return EncodedMessage.encodeMessage(
                 new MassCancelSparingStopsEncoder(),
                 command -> command.marketId(marketId).side(side));
+    }
+
+    public static EncodedMessage encodeCancelOnce(
+            long callId, long repeatDeadlineMs, int marketId, boolean sparesStops, boolean isDryRun) {
+        return EncodedMessage.encodeMessage(
+                new MassCancelOnceEncoder(),
+                command -> command.callId(callId)
+                        .repeatDeadlineMs(repeatDeadlineMs)
+                        .marketId(marketId)
+                        .sparesStops(Inputs.convertToFlag(sparesStops))
+                        .isDryRun(Inputs.convertToFlag(isDryRun)));
     }
 
     public static EncodedMessage encodeSparingSwitch(int marketId, long timeoutMs) {

@@ -28,6 +28,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
@@ -161,7 +162,9 @@ final class MessageValidator {
                 || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();
         }
-        if (decoder instanceof UpdateRiskLimitsDecoder || decoder instanceof SilentGatewaysInputDecoder) {
+        if (decoder instanceof MassCancelOnceDecoder
+                || decoder instanceof UpdateRiskLimitsDecoder
+                || decoder instanceof SilentGatewaysInputDecoder) {
             return version < 5 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof UpdateListenKeyDecoder) {
@@ -267,6 +270,8 @@ final class MessageValidator {
                 areDefined(command.side().value());
             case SetDisconnectScopeDecoder command ->
                 areDefined(command.scope().value(), command.sparesStops().value());
+            case MassCancelOnceDecoder command ->
+                areDefined(command.sparesStops().value(), command.isDryRun().value());
             case MassCancelDecoder command -> areDefined(command.side().value());
             case IssueKeyDecoder command ->
                 (command.scopes().getRaw() & ~(rulesVersion < RulesVersion.V5 ? VERSION_4_SCOPES : DEFINED_SCOPES))

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -444,6 +445,27 @@ final class OrderEntry {
         state.selectMarkets(marketId);
         return Outcome.createFromCode(
                 ResultCode.OK, registry.voidOrders(account, marketId, sides, OrderReason.MASS_CANCEL, sparesStops));
+    }
+
+    Outcome massCancelOnce(Account account, MassCancelOnceDecoder command) {
+        Market market = state.getMarket(command.marketId());
+        var key = new IdempotencyEntries.TransferKey(
+                account.id, "mass cancel", " " + (command.callId() | Long.MIN_VALUE));
+        boolean isKnown = idempotency.findTransfer(key, "").isPresent();
+        if (!isKnown && !state.hasMemoryPressure && idempotency.hasRoomForTransfer(account, false)) {
+            idempotency.addTransfer(key, "", Outcome.createFromCode(ResultCode.OK, 0), false);
+        }
+        boolean isLateRepeat = isKnown && state.nowMs > command.repeatDeadlineMs();
+        boolean sparesStops = command.sparesStops() == Flag.YES;
+        if (!isLateRepeat && command.isDryRun() == Flag.NO) {
+            return massCancelOrders(account, market.id, SideFilter.BOTH, sparesStops);
+        }
+        return Outcome.createFromCode(
+                isLateRepeat ? ResultCode.ALREADY_EXISTS : ResultCode.OK,
+                account.findHeldOrders()
+                        .filter(order -> !order.isVoided && order.market.id == market.id)
+                        .filter(order -> !sparesStops || order.triggerKind == TriggerKind.NONE)
+                        .count());
     }
 
     /** Returns the live markets that have queued prices. */

@@ -25,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelSparingStopsDecoder;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
@@ -196,6 +197,7 @@ public final class ReferenceEngine implements BatchExecutor {
                     orderEntry.massCancelOrders(authorizeTrading(key), command.marketId(), command.side(), false);
                 case MassCancelSparingStopsDecoder command ->
                     orderEntry.massCancelOrders(authorizeTrading(key), command.marketId(), command.side(), true);
+                case MassCancelOnceDecoder command -> orderEntry.massCancelOnce(authorizeTrading(key), command);
                 case SetDeadManSwitchDecoder command ->
                     timers.setDeadManSwitch(authorizeTrading(key), command.marketId(), command.timeoutMs(), false);
                 case SetDeadManSwitchSparingStopsDecoder command ->

@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading.order;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.IdempotencyTable.TransferKey;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -11,7 +12,9 @@ import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Timers;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
@@ -41,6 +44,29 @@ public final class MassCancels {
         result.setValue(remover.voidOrders(
                 accountId, command.marketId(), command.side(), OrderReason.MASS_CANCEL, sparesStops));
         return ResultCode.OK;
+    }
+
+    /** A cancel reduces risk, so it also executes if its {@code callId} cannot be kept. */
+    public ResultCode cancelOrdersOnce(int accountId, MassCancelOnceDecoder command) {
+        if (state.markets.findMarket(command.marketId()) == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        var key = new TransferKey(accountId, MassCancelOnceDecoder.TEMPLATE_ID, command.callId());
+        boolean isKnown = state.idempotency.findTransfer(key) != Table.NO_RECORD;
+        if (!isKnown && !state.hasMemoryPressure && state.idempotency.hasRoomForTransfer(accountId, false, false)) {
+            state.idempotency.addTransfer(key, 0, ResultCode.OK, 0, /* isPermanent= */ false);
+        }
+        boolean isLateRepeat = isKnown && RuleClocks.getLatestMs(state.global) > command.repeatDeadlineMs();
+        boolean sparesStops = command.sparesStops() == Flag.YES;
+        if (isLateRepeat || command.isDryRun() == Flag.YES) {
+            long position = state.marginSettings.getTradingPosition(accountId, command.marketId());
+            result.setValue((long) state.openOrders.voided.countUnvoidedOrders(position, Sides.BUY, sparesStops)
+                    + state.openOrders.voided.countUnvoidedOrders(position, Sides.SELL, sparesStops));
+        } else {
+            result.setValue(remover.voidOrders(
+                    accountId, command.marketId(), SideFilter.BOTH, OrderReason.MASS_CANCEL, sparesStops));
+        }
+        return isLateRepeat ? ResultCode.ALREADY_EXISTS : ResultCode.OK;
     }
 
     /**

@@ -1,0 +1,95 @@
+package com.lucerna.exchange.webapi.order;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.protocol.Hmac;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.call.ReceiveWindow;
+import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One attempt of a cancel of all orders or stops. A late repeat of a signature cancels nothing, because its client may have
+ * placed orders after another attempt's reply. Nor does an attempt after its receive window. Both succeed only if no selected order is open.
+ */
+final class CancelAllCall {
+    /** Earlier rules keep no call ids, so each attempt within the receive window executes. */
+    private static final int MIN_RULES_VERSION = 6;
+
+    private final WebAccount account;
+    private final ReceiveWindow window;
+    private final long callId;
+    private final int marketId;
+
+    /** {@code endpoint} enters the call id, because a signature does not cover it. */
+    CancelAllCall(WebAccount account, String endpoint, Parameters call, int marketId) {
+        this.account = account;
+        this.marketId = marketId;
+        window = ReceiveWindow.fromParameters(call);
+        callId = ByteBuffer.wrap(
+                        new Hmac(call.getSignature("signature")).computeTag(endpoint.getBytes(StandardCharsets.UTF_8)))
+                .getLong();
+    }
+
+    /** Fails unless no selected order is open afterwards. */
+    CompletableFuture<?> cancelOrders(Ticket ticket, boolean sparesStops) {
+        return account.matchingCommands
+                .checkSupport(MIN_RULES_VERSION)
+                .thenCompose(isSupported -> ticket.submitInOrder(() -> {
+                    long nowMs = account.clock.time();
+                    if (!isSupported) {
+                        window.checkTime(nowMs);
+                        return OrderResults.executeCommand(
+                                account,
+                                sparesStops
+                                        ? new Commands().cancelAllOrdersSparingStops(marketId, SideFilter.BOTH)
+                                        : new Commands().cancelAllOrders(marketId, SideFilter.BOTH));
+                    }
+                    boolean isExpired = !window.containsTime(nowMs);
+                    return submitCommand(sparesStops, isExpired).thenApply(result -> {
+                        if (isExpired && result.value() > 0 && result.isOk()) {
+                            throw window.createTimeError(nowMs);
+                        }
+                        return checkResult(result, result.value());
+                    });
+                }));
+    }
+
+    /** Fails unless this attempt may cancel the {@code orderCount} orders that it has read before. */
+    CompletableFuture<?> recordCall(int orderCount) {
+        return account.matchingCommands
+                .checkSupport(MIN_RULES_VERSION)
+                .thenCompose(isSupported -> isSupported
+                        ? submitCommand(/* sparesStops= */ false, /* isDryRun= */ true)
+                                .thenApply(result ->
+                                        checkResult(result, orderCount).isOk())
+                        : completedFuture(true));
+    }
+
+    private CompletableFuture<CommandResult> submitCommand(boolean sparesStops, boolean isDryRun) {
+        return account.matchingCommands.submitCommand(new Commands()
+                .cancelAllOrdersOnce(callId, window.computeRepeatDeadlineMs(), marketId, sparesStops, isDryRun));
+    }
+
+    private CommandResult checkResult(CommandResult result, long orderCount) {
+        if (result.code() != ResultCode.ALREADY_EXISTS) {
+            return OrderResults.checkResult(result);
+        }
+        if (orderCount > 0) {
+            throw new ApiException(
+                    ApiException.BAD_TIMESTAMP,
+                    "A call with this signature has executed, so this attempt cancelled nothing. " + orderCount
+                            + " orders are open. To cancel them, sign the call with a timestamp other than "
+                            + window.timestampMs() + ".");
+        }
+        return result;
+    }
+}
