@@ -406,3 +406,8 @@ Nobody else has read the changes of `JournalGrowthTest` and `MarginWaiverSearchT
 | --- | --- |
 | `TransferOutcomeTest.anIdOutlastsAReturnToEarlierRules`, `InsuranceCapScenarioTest.drawsOfTheWindowOutlastTheEarliestPossibleReturn` and `ProvisionalDeficitScenarioTest.returnWithoutConsentKeepsTheCapForAnOpenClaim` make the return that a handoff without consent allows | They were expected failures that forced the return. Their checks of cash stay. They skip the reference engine's own run, and the last no longer asserts version 4 |
 | `TransferReplayTest` expects -1007 for an owner's `clientTranId` under rules version 5 | It expected the transfer to execute without the id |
+
+## The web API's cancel-all
+
+Nobody else has read these changes. `CancelAllTest` replaces `CallEffectTest.cancelsNothingForALateAttemptOfACancelAll`, its expected failure for another gateway, and the `allOpenOrders` case of `answersALateCancelOnlyFromItsEarlierAttempt`.
+The first two required a success while an order stayed open, which [was a bug](bugs/r6-web2-01-resent-cancel-all-executes-twice.md); the new cases require -1021. They run under rules version 6, because earlier rules keep no call id and no longer have the gateway's partial protection.
