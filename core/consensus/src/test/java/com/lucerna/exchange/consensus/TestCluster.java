@@ -54,6 +54,9 @@ final class TestCluster {
 
     boolean hasRolledBackDisk;
 
+    /** The last term of the history that {@link #rollBackWitness} has abandoned. Its leader has nothing left to release. */
+    private long abandonedTerm;
+
     private final PriorityQueue<Message> messages =
             new PriorityQueue<>(Comparator.comparingLong(Message::deliveryMs).thenComparingLong(Message::sequence));
     private final Map<Integer, Long> witnessQueries = new HashMap<>();
@@ -157,6 +160,12 @@ final class TestCluster {
         nodes[nodeId].isPaused = false;
         nodes[nodeId].log = nodes[nodeId].log.copyDurableState();
         witnessQueries.remove(nodeId);
+    }
+
+    void rollBackWitness(int entryCount) {
+        abandonedTerm = releasedEntries.getLast().term();
+        releasedEntries.subList(entryCount, releasedEntries.size()).clear();
+        witnessTerm = 0;
     }
 
     void closeLinks(int nodeId) {
@@ -294,7 +303,9 @@ final class TestCluster {
     private void releaseAndCheckEntries(Node node) {
         RaftNode raft = node.raft;
         long commitIndex = raft.getCommitIndex();
-        boolean isReleasing = commitIndex >= raft.getTermStartIndex() && raft.getTerm() >= witnessTerm;
+        boolean isReleasing = commitIndex >= raft.getTermStartIndex()
+                && raft.getTerm() >= witnessTerm
+                && raft.getTerm() != abandonedTerm;
         while (isReleasing && releasedEntries.size() < commitIndex) {
             releasedEntries.add(node.log.getEntry(releasedEntries.size() + 1L));
         }
