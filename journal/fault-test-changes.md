@@ -411,3 +411,9 @@ Nobody else has read the changes of `JournalGrowthTest` and `MarginWaiverSearchT
 
 Nobody else has read these changes. `CancelAllTest` replaces `CallEffectTest.cancelsNothingForALateAttemptOfACancelAll`, its expected failure for another gateway, and the `allOpenOrders` case of `answersALateCancelOnlyFromItsEarlierAttempt`.
 The first two required a success while an order stayed open, which [was a bug](bugs/r6-web2-01-resent-cancel-all-executes-twice.md); the new cases require -1021. They run under rules version 6, because earlier rules keep no call id and no longer have the gateway's partial protection.
+
+## Fences, leases and leadership
+
+Nobody else has read these changes yet.
+
+- `AbandonedHistoryTest` replaces two tests of `RecoveryTest` that compared the terms of two histories. It checks the released entries after the return. `TestCluster` lets the leader of an abandoned term release nothing.
