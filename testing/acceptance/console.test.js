@@ -193,6 +193,7 @@ describe("the console", () => {
     await expectText("#banner.warning", new RegExp(`Trading is running, .* (?!${leader})\\S+ leads`));
     servers.setPartition(() => true);
     await expectText("#banner.bad", /Trading has stopped Cluster 1 has no leader, although 3 of 3 operators can vote/);
+    await expectText("[data-source=registry]:not(.stale) #checkpoint-age", /^none new for ([4-9]|\d\d+) s$/);
     await saveScreenshot(page, "partition");
     servers.setPartition(() => false);
     await expectRunning();
@@ -207,11 +208,19 @@ describe("the console", () => {
     await expectRunning();
     await servers.killProcesses("registry");
     await expectText("#alarms", /registry It does not answer\. Deposits, claims and checkpoints wait/);
+    await expectText("#headline", /^Trading is running, but deposits and claims wait$/);
     await expectRow("clusters", 1, /^1 ACTIVE$/);
     assert.doesNotMatch(await readText(page, "body"), /Exception|NaN|undefined/);
     await saveScreenshot(page, "registry-down");
     await startServers(["registry", leader]);
     await expectRow("operators", leader, /FOLLOWER|LEADER/);
+  });
+
+  addScenario("shows no lag for an archive that does not answer", async () => {
+    await servers.killProcesses("archive-0");
+    await expectRow("servers", "archive-0", /^archive-0 UNREACHABLE position [\d,]+ (< )?\d+ s ago$/);
+    await startServers(["archive-0"]);
+    await expectRow("servers", "archive-0", /READY position [\d,]+, lag /);
   });
 
   addScenario("reports a lost majority, a loading operator and lost gateways", async () => {

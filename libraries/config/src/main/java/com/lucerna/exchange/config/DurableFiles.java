@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
 
 /**
  * Atomic and durable changes of small files. After a crash or a power loss a file has its whole old or its whole new
@@ -57,6 +60,22 @@ public final class DurableFiles {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + file, exception);
         }
+    }
+
+    /** Returns the ASCII text of {@code file}, or nothing if it is absent. Damage never throws, so the caller must check the format. */
+    public static Optional<String> readStateText(Path file) {
+        try {
+            return Optional.of(Files.readString(file, StandardCharsets.ISO_8859_1));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + file, exception);
+        }
+    }
+
+    /** Returns the position in {@code file}, or nothing if it is absent. A damaged file gives the first position, 1. */
+    public static Optional<Long> readPosition(Path file) {
+        return readStateText(file).map(text -> text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 1);
     }
 
     /** Deletes {@code file} if it exists. */

@@ -30,12 +30,16 @@ final class ExchangeMonitor implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
-    private record RegistryData(List<CheckpointCertificate> checkpoints, List<ClusterRecord> records) {}
+    private record RegistryData(
+            long unchangedMs, List<CheckpointCertificate> checkpoints, List<ClusterRecord> records) {}
 
     private final Map<Node, Reading<JsonNode>> lastStatuses = new ConcurrentHashMap<>();
     private final LoadHistory history = new LoadHistory();
     private final LocalCluster cluster;
     private volatile @Nullable Reading<Integer> answeredGatewayCount;
+    /** The registry's latest epoch, as of the first poll that returned it. */
+    private volatile @Nullable Reading<Long> latestEpoch;
+
     private final MarketWatcher marketWatcher;
     private final Poller<ClusterReport> servers;
     private final Poller<RegistryData> registry;
@@ -58,9 +62,16 @@ final class ExchangeMonitor implements AutoCloseable {
         return report;
     }
 
-    private static RegistryData readRegistry(Registry client) {
-        long afterEpoch = Math.max(RegistryStatus.NO_EPOCH, client.getStatus().latestEpoch() - CHECKPOINT_COUNT);
+    private RegistryData readRegistry(Registry client) {
+        long epoch = client.getStatus().latestEpoch();
+        Reading<Long> epochReading = latestEpoch;
+        if (epochReading == null || epochReading.value() != epoch) {
+            epochReading = new Reading<>(epoch);
+            latestEpoch = epochReading;
+        }
+        long afterEpoch = Math.max(RegistryStatus.NO_EPOCH, epoch - CHECKPOINT_COUNT);
         return new RegistryData(
+                epochReading.getAgeMs(),
                 client.getCheckpoints(afterEpoch, CHECKPOINT_COUNT),
                 client.getClusters().records());
     }
@@ -91,6 +102,7 @@ final class ExchangeMonitor implements AutoCloseable {
         servers.findReading().ifPresent(reading -> addStatus(addSection(document, "status", reading), reading.value()));
         registry.findReading()
                 .ifPresent(reading -> addSection(document, "registry", reading)
+                        .put("unchangedMs", reading.value().unchangedMs())
                         .putPOJO("checkpoints", reading.value().checkpoints().reversed()));
         Reading<Integer> lastAnswer = answeredGatewayCount;
         if (lastAnswer != null) {

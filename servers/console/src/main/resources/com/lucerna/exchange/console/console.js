@@ -62,9 +62,11 @@ function renderBanner(className, headline, reason) {
 }
 
 /** @param {any} exchange */
-function renderTrading({ trading, alarms }) {
+function renderTrading({ trading, hasRegistryMajority, alarms }) {
   const [className, headline] = BANNERS[trading.state];
-  if (trading.state === "RUNNING" && alarms.length > 0) {
+  if (!hasRegistryMajority && ["RUNNING", "RESTRICTED"].includes(trading.state)) {
+    renderBanner("warning", `${headline}, but deposits and claims wait`, trading.reason);
+  } else if (trading.state === "RUNNING" && alarms.length > 0) {
     renderBanner("warning", `${headline}, with ${alarms.length} alarm${alarms.length > 1 ? "s" : ""}`, trading.reason);
   } else {
     renderBanner(className, headline, trading.reason);
@@ -107,14 +109,17 @@ function renderServers(servers, clusters, replyAgeMs) {
     "servers",
     servers
       .filter((server) => server.generation === 0)
-      .map((server) => createRow(server, [describeServer(server.status)])),
+      .map((server) => createRow(server, [describeServer(server.state, server.status)])),
   );
 }
 
-/** @param {any} status */
-function describeServer({ sessionCount, archivedPosition, lagMs, latestEpoch, entryCount } = {}) {
+/** @param {string} state @param {any} status the last one that the server returned */
+function describeServer(state, { sessionCount, archivedPosition, lagMs, latestEpoch, entryCount } = {}) {
   if (sessionCount >= 0) return `sessions: ${formatCount(sessionCount)}`;
-  if (archivedPosition > 0) return `position ${formatCount(archivedPosition)}, lag ${formatDuration(lagMs)}`;
+  if (archivedPosition > 0) {
+    const lag = state === "UNREACHABLE" ? "" : `, lag ${formatDuration(lagMs)}`;
+    return `position ${formatCount(archivedPosition)}${lag}`;
+  }
   if (latestEpoch >= 0) return `latest epoch: ${latestEpoch}`;
   return entryCount >= 0 ? `journal entries: ${formatCount(entryCount)}` : "";
 }
@@ -228,7 +233,10 @@ function renderPage() {
     renderExchange(status.exchange);
     renderServers(status.servers, status.exchange.clusters, ageMs);
   }
-  if (registry) renderCheckpoints(registry.checkpoints);
+  if (registry) {
+    renderCheckpoints(registry.checkpoints);
+    setText(getElement("checkpoint-age"), `none new for ${formatDuration(registry.unchangedMs)}`);
+  }
   if (load) renderLoad(load.samples);
   for (const source of ["status", "registry", "load"]) renderAge(source, body[source]?.ageMs + ageMs, maxAgeMs);
   const registryAgeMs = registry?.ageMs + ageMs;

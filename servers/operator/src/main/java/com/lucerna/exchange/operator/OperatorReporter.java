@@ -271,7 +271,10 @@ final class OperatorReporter {
         long registeredEpoch = consensus.snapshots.getStatus().registeredEpoch();
         if (replica.getControlEntries().isActivated()
                 && replica.getSubmittedState().getEpoch() > registeredEpoch + 3) {
-            alarms.add("No checkpoint was registered after epoch=" + registeredEpoch);
+            alarms.add(
+                    registeredEpoch == 0
+                            ? "This operator has seen no registered checkpoint since its start. Check the registry."
+                            : "No checkpoint was registered after epoch=" + registeredEpoch);
         }
     }
 

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.archive.log;
 
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -113,8 +112,9 @@ public final class ArchivedLog {
 
     /** Returns the first position that a truncation has removed since {@link #clearTruncatedPosition}, in any process. */
     public synchronized OptionalLong findTruncatedPosition() {
-        Path file = directory.resolve(TRUNCATION_FILE_NAME);
-        return Files.exists(file) ? OptionalLong.of(Long.parseLong(TomlFiles.readText(file))) : OptionalLong.empty();
+        return DurableFiles.readPosition(directory.resolve(TRUNCATION_FILE_NAME))
+                .map(OptionalLong::of)
+                .orElseGet(OptionalLong::empty);
     }
 
     /** Does nothing if the log was truncated again after {@link #getTruncationCount} returned {@code handledCount}. */

@@ -5,10 +5,8 @@ import com.lucerna.exchange.archive.log.LogCursor;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.Registry;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,7 +41,7 @@ final class CheckpointHistoryCheck implements HistoryCheck {
         this.registry = registry;
         this.historyIdSupplier = historyIdSupplier;
         file = log.getDirectory().resolve("history-id");
-        followedHistoryId = Files.exists(file) ? TomlFiles.readText(file) : "0";
+        followedHistoryId = DurableFiles.readStateText(file).orElse("0");
     }
 
     @Override

@@ -2,8 +2,6 @@ package com.lucerna.exchange.archive.source;
 
 import com.lucerna.exchange.archive.log.LogRange;
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.config.TomlFiles;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
@@ -21,8 +19,7 @@ final class ExpiredPrefix {
     ExpiredPrefix(Path logDirectory, LongSupplier expiryTimeSupplier) {
         this.expiryTimeSupplier = expiryTimeSupplier;
         file = logDirectory.resolve("expired-before");
-        String text = Files.exists(file) ? TomlFiles.readText(file) : "";
-        endPosition = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 1;
+        endPosition = DurableFiles.readPosition(file).orElse(1L);
     }
 
     /** A range that has reached back to the retention limit lacks nothing, like one that starts with the first entry. */

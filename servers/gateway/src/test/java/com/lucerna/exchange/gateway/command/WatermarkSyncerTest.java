@@ -189,6 +189,13 @@ class WatermarkSyncerTest {
     }
 
     @Test
+    void startsAsNoWitnessWithADamagedRestoreMarker() throws IOException {
+        Files.write(directory.resolve("restored.toml"), new byte[] {(byte) 0xff, (byte) 0xfe});
+
+        assertThat(restartAndLoadState().isComplete()).isFalse();
+    }
+
+    @Test
     void refusesAStartThatCannotSaveAndKeepsTheRestoreMarker() throws IOException {
         new RestoredGateway(1, 2).saveMarker(directory);
         Files.createSymbolicLink(directory.resolve(WitnessFile.FILE_NAME), directory.resolve("missing/file"));

@@ -1,10 +1,8 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,8 +24,8 @@ public final class WatermarkFile {
 
     /** A damaged file requires the whole history, and so does the empty file of release 4cf8e2c. */
     public ArchiveWatermark loadWatermark() {
-        if (Files.exists(file)) {
-            Matcher fields = FORMAT.matcher(TomlFiles.readText(file));
+        DurableFiles.readStateText(file).ifPresent(text -> {
+            Matcher fields = FORMAT.matcher(text);
             savedWatermark = fields.matches()
                     ? new ArchiveWatermark(
                             fields.group(1) == null ? ArchiveMode.EXPECTED : ArchiveMode.valueOf(fields.group(1)),
@@ -35,7 +33,7 @@ public final class WatermarkFile {
                             Long.parseLong(fields.group(3)) - 1,
                             0)
                     : ArchiveWatermark.INITIAL.expectArchive();
-        }
+        });
         return savedWatermark;
     }
 

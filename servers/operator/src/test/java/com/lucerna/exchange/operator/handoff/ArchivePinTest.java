@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterChunk;
@@ -302,7 +301,6 @@ class ArchivePinTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-audit-02-damaged-watermark-file-stops-start", message = "the load of a damaged file")
     void fileThatIsNoTextRequiresTheWholeHistory() throws IOException {
         Files.write(directory.resolve("archive-expected"), new byte[] {(byte) 0xff, (byte) 0xfe});
 

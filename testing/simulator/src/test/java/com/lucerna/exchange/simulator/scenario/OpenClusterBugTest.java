@@ -34,7 +34,6 @@ class OpenClusterBugTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-console-07-alarm-names-epoch-0", message = "alarms after the restart")
     void restartWithoutTheRegistryKeepsTheLastRegisteredEpoch() {
         assertPassesUntraced(SHAPE, simulation -> {
             simulation.waitUntil(
@@ -48,7 +47,8 @@ class OpenClusterBugTest {
 
             assertThat(getLeader(simulation).createReport().alarms())
                     .as("alarms after the restart")
-                    .doesNotContain("No checkpoint was registered after epoch=0");
+                    .doesNotContain("No checkpoint was registered after epoch=0")
+                    .contains("This operator has seen no registered checkpoint since its start. Check the registry.");
             endOutage.run();
         });
     }

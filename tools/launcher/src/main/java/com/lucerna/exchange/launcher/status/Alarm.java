@@ -57,17 +57,24 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
         return node.getName() + " (" + role.toLowerCase(Locale.ROOT) + " cluster " + node.generation() + ")";
     }
 
-    private static boolean hasRegistryMajority(ClusterReport report) {
+    /** Returns how many more replicas may fail while the registry serves; negative if it has no majority. */
+    static long countSpareReplicas(ClusterReport report) {
         List<Node> replicas = report.nodes().stream()
                 .filter(node -> node.kind() == Node.Kind.REGISTRY)
                 .toList();
-        return 2 * replicas.stream().filter(report::isReady).count() > replicas.size();
+        return replicas.stream().filter(report::isReady).count() - replicas.size() / 2 - 1;
+    }
+
+    private static String describeRegistryConsequence(ClusterReport report) {
+        long spareCount = countSpareReplicas(report);
+        if (spareCount < 0) {
+            return " Deposits, claims and checkpoints wait.";
+        }
+        return spareCount == 0 ? " One more failed replica stops deposits, claims and checkpoints." : "";
     }
 
     private static List<String> listMessages(ClusterReport report, Node node, int activeGeneration) {
-        String consequence = node.kind() == Node.Kind.REGISTRY && !hasRegistryMajority(report)
-                ? " Deposits, claims and checkpoints wait."
-                : "";
+        String consequence = node.kind() == Node.Kind.REGISTRY ? describeRegistryConsequence(report) : "";
         JsonNode status = report.statuses().get(node);
         if (status == null) {
             return List.of("It does not answer." + consequence);

@@ -19,7 +19,11 @@ import tools.jackson.databind.JsonNode;
 
 /** The conclusions from the servers' reports, which {@code lucerna cluster status} and the console both show. */
 public record ExchangeStatus(
-        TradingStatus trading, int activeGeneration, List<ClusterStatus> clusters, List<Alarm> alarms) {
+        TradingStatus trading,
+        boolean hasRegistryMajority,
+        int activeGeneration,
+        List<ClusterStatus> clusters,
+        List<Alarm> alarms) {
     /**
      * Derives the status without I/O.
      *
@@ -31,6 +35,7 @@ public record ExchangeStatus(
         int activeGeneration = findActiveGeneration(report, records);
         return new ExchangeStatus(
                 TradingStatus.fromReports(report, activeGeneration, markets),
+                Alarm.countSpareReplicas(report) >= 0,
                 activeGeneration,
                 ClusterStatus.listClusters(report, records, activeGeneration),
                 Alarm.listAlarms(report, activeGeneration, markets));

@@ -2,7 +2,6 @@ package com.lucerna.exchange.launcher.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.Node;
 import java.util.HashMap;
 import java.util.List;
@@ -14,10 +13,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 class RegistryAlarmTest {
     @Test
-    @ExpectedFailure(bug = "r6-console-04-registry-outage-is-understated", message = "the alarm at a bare majority")
     void warnsWhenOneMoreFailureStopsDeposits() {
         assertThat(getAlarmMessage(1, 3)).contains("Deposits");
         assertThat(getAlarmMessage(2, 3)).as("the alarm at a bare majority").containsIgnoringCase("deposits");
+        assertThat(getAlarmMessage(4, 5)).isEqualTo("It does not answer.");
     }
 
     private static String getAlarmMessage(int readyCount, int replicaCount) {
