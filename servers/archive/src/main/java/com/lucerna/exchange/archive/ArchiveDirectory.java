@@ -1,6 +1,7 @@
 package com.lucerna.exchange.archive;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
@@ -8,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The layout of an archive's data directory. */
 public record ArchiveDirectory(Path root) {
@@ -32,18 +35,31 @@ public record ArchiveDirectory(Path root) {
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }
-        if (!isInitialized()) {
+        if (!isInitialized() || !checkExchange(exchangeId)) {
             TomlFiles.write(root.resolve(MARKER_NAME), new Marker(FORMAT_VERSION, exchangeId));
         }
-        checkExchange(exchangeId);
     }
 
-    public void checkExchange(String exchangeId) {
-        Marker marker = TomlFiles.read(root.resolve(MARKER_NAME), Marker.class);
-        var expected = new Marker(FORMAT_VERSION, exchangeId);
-        if (!marker.equals(expected)) {
-            throw new UserInputException(root.resolve(MARKER_NAME) + " has " + marker + ", expected " + expected);
+    /** Throws if the marker is absent, or names another exchange or format. Returns false if it is damaged. */
+    public boolean checkExchange(String exchangeId) {
+        Path file = root.resolve(MARKER_NAME);
+        String text =
+                DurableFiles.readStateText(file).orElseThrow(() -> new UserInputException(file + " does not exist"));
+        ObjectNode marker;
+        try {
+            marker = TomlFiles.parseTree(text, file.toString());
+        } catch (UserInputException e) {
+            LoggerFactory.getLogger(ArchiveDirectory.class).warn("ignoring a damaged file: {}", e.getMessage());
+            return false;
         }
+        ObjectNode expected = TomlFiles.toTree(new Marker(FORMAT_VERSION, exchangeId));
+        if (expected.propertyStream()
+                .anyMatch(entry -> marker.has(entry.getKey())
+                        && !marker.get(entry.getKey()).equals(entry.getValue()))) {
+            throw new UserInputException(file + " has " + marker + ", expected " + expected
+                    + "; attach the right disk, or delete the file if it is damaged");
+        }
+        return marker.equals(expected);
     }
 
     public Path getLogDirectory() {

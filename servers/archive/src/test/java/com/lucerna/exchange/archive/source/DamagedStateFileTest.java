@@ -2,7 +2,9 @@ package com.lucerna.exchange.archive.source;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.archive.ArchiveDirectory;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogRange;
 import java.io.IOException;
@@ -31,6 +33,17 @@ record DamagedStateFileTest(String content) {
 
         assertThat(new CheckpointHistoryCheck(new ArchivedLog(directory), null, () -> 0).isReplaced())
                 .isTrue();
+    }
+
+    @Test
+    void repairsItsMarkerAndThenRefusesAnotherExchange(@TempDir Path root) throws IOException {
+        Files.writeString(root.resolve("archive.toml"), content, ISO_8859_1);
+        var directory = new ArchiveDirectory(root);
+
+        directory.checkExchange("first");
+        directory.initializeDirectory("first");
+
+        assertThatThrownBy(() -> directory.initializeDirectory("second")).hasMessageContaining("first");
     }
 
     @Test

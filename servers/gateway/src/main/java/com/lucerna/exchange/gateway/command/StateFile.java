@@ -2,12 +2,13 @@ package com.lucerna.exchange.gateway.command;
 
 import com.lucerna.exchange.settlement.RegistryJson;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +16,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * A small JSON file of recomputable state, replaced atomically. A failure to read or write it is logged and does not
- * stop the gateway.
+ * stop the gateway. Earlier releases refuse unknown properties, so its checksum is trailing whitespace: a tab for each set bit
+ * of a CRC-32C. A file of theirs has no tab, and is not checked.
  */
 final class StateFile<T> {
     static final int FORMAT_VERSION = 1;
@@ -35,11 +37,28 @@ final class StateFile<T> {
 
     Optional<T> load() {
         try {
-            savedValue = Files.exists(file) ? RegistryJson.MAPPER.readValue(file, type) : null;
-        } catch (JacksonException exception) {
+            savedValue = Files.exists(file) ? RegistryJson.MAPPER.readValue(readCheckedText(), type) : null;
+        } catch (JacksonException | IOException exception) {
             LOGGER.warn("ignoring the unreadable file={}: {}", file, exception.getMessage());
         }
         return Optional.ofNullable(savedValue);
+    }
+
+    private String readCheckedText() throws IOException {
+        String text = Files.readString(file);
+        if (text.contains("\t") && !text.equals(appendChecksum(text.strip()))) {
+            throw new IOException("its checksum fails");
+        }
+        return text;
+    }
+
+    /** The result fills at least one sector. */
+    private static String appendChecksum(String json) {
+        byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        String bits = Long.toBinaryString(checksum.getValue()).replace('0', ' ').replace('1', '\t');
+        return json + bits + " ".repeat(Math.max(0, SECTOR_BYTES - bytes.length - bits.length()));
     }
 
     synchronized void saveIfChanged(T value) {
@@ -47,10 +66,8 @@ final class StateFile<T> {
             return;
         }
         try {
-            byte[] json = RegistryJson.MAPPER.writeValueAsBytes(value);
-            byte[] content = Arrays.copyOf(json, Math.max(json.length, SECTOR_BYTES));
-            Arrays.fill(content, json.length, content.length, (byte) ' ');
-            replaceContent(content);
+            replaceContent(appendChecksum(RegistryJson.MAPPER.writeValueAsString(value))
+                    .getBytes(StandardCharsets.UTF_8));
             savedValue = value;
             isFailing = false;
         } catch (IOException exception) {

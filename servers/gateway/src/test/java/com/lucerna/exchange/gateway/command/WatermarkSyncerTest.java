@@ -178,6 +178,22 @@ class WatermarkSyncerTest {
     }
 
     @Test
+    void adoptsNoWatermarkFromAJsonFileWithAChangedBit() throws IOException {
+        WatermarkSyncer syncer = startSyncer();
+        syncEntry(syncer, WATERMARK);
+        syncer.onClose();
+        Path jsonFile = directory.resolve("watermark.json");
+        byte[] content = Files.readAllBytes(jsonFile);
+
+        for (int index = 0; index < content.length; index += content[index] == ' ' ? 16 : 1) {
+            byte[] damagedContent = content.clone();
+            damagedContent[index] ^= 2;
+            Files.write(jsonFile, damagedContent);
+            assertThat(restartAndLoadState().watermark()).as("index=%d", index).isEqualTo(WATERMARK);
+        }
+    }
+
+    @Test
     void startsAsAWitnessOfTheRestoredClusterOnlyOnce() throws IOException {
         new RestoredGateway(1, 2).saveMarker(directory);
         assertThat(restartAndLoadState().isComplete()).isTrue();
