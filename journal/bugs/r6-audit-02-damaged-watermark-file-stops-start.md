@@ -1,11 +1,22 @@
-# An operator does not start if its `archive-expected` is damaged
+# A server does not start if a small state file is damaged
 
-State: open.
+State: fixed.
 
-**Found by** `bin/audit --seed 4 --faults 4 --timing` on 306d3f94. It overwrote bytes of that file, and the operator exited with 1: "cannot read ... as UTF-8 text". The others traded on.
+**Found by** `bin/audit --seed 4 --faults 4 --timing` on 306d3f94. It overwrote bytes of `archive-expected`, and the operator exited with 1: "cannot read ... as UTF-8 text". The others traded on.
+A model tester showed the same for an archive's `archive.toml` and `log/history-id`.
 
-**Cause.** `WatermarkFile.loadWatermark` handles damaged text, but reads it with `TomlFiles.readText`, which refuses invalid UTF-8. Release 9953d830 has the same code.
+**Cause.** The readers of these files handled damaged text, but used `TomlFiles.readText`, which refuses invalid UTF-8. Others handled no damage. Release 9953d830 has the same code.
 
-**What a fix needs.** Decode the bytes without that check, and search the other state files that are read as text. No fix was built.
+**Fix.** `DurableFiles.readStateText` decodes any bytes, and each file has a safe meaning when it is damaged.
 
-**Test.** `ArchivePinTest.fileThatIsNoTextRequiresTheWholeHistory`, an expected failure.
+| File | When damaged |
+| --- | --- |
+| `archive-expected` | The archives need the whole history |
+| `expired-before`, `truncated-from` | Position 1 |
+| `history-id` | The archive compares its log with the registry |
+| `restored.toml` | The gateway is no witness yet |
+| `archive.toml` | It is written again, unless it names another exchange or format. That refusal says to delete a damaged file |
+
+**Cost.** A damaged `truncated-from` rebuilds the index. An archive of another exchange whose marker is unreadable is no longer refused.
+
+**Test.** `ArchivePinTest.fileThatIsNoTextRequiresTheWholeHistory`, `DamagedStateFileTest` and `WatermarkSyncerTest.startsAsNoWitnessWithADamagedRestoreMarker`. The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # The console understates an outage of the registry
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, in a browser against real processes.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `Alarm` names the consequence only without a majority, and sorts the registry last. The banner covers only trading.
 
-**Possible fix.** Warn at a bare majority, and show the state of settlement in the banner. There was no time to attempt it.
+**Fix.** At a bare majority the alarm says that one more failed replica stops deposits. Without a majority the banner says that deposits and claims wait, so that no longer needs scrolling.
 
-**Test.** `RegistryAlarmTest.warnsWhenOneMoreFailureStopsDeposits`, an expected failure. The banner and the layout have no test.
+**Cost.** None.
+
+**Test.** `RegistryAlarmTest.warnsWhenOneMoreFailureStopsDeposits`, and the banner in Chromium in `console.test.js`.

@@ -1,6 +1,6 @@
 # The console shows an outdated archive lag, and no age of checkpoints
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, in a browser against real processes.
 
@@ -8,6 +8,10 @@ State: open.
 
 **Cause.** The row shows the lag of the archive's last status, and the panel the age of the last poll.
 
-**Possible fix.** Hide the lag of an unreachable archive, and show the time of the last checkpoint. There was no time to attempt it.
+**Fix.** The row of an unreachable archive has no lag. The panel says for how long the console has seen no new checkpoint; a checkpoint has no time of its own.
 
-**Test.** None. It needs a browser and real processes.
+**Wrong guess.** The first test stopped the operators' majority. The registry then answers nothing, and the panel is marked stale. The test now partitions them.
+
+**Cost.** None.
+
+**Test.** Two scenarios of `console.test.js`, in Chromium. They were not run without the fix, because an earlier scenario failed there first.
