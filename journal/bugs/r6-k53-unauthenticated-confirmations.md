@@ -1,6 +1,6 @@
 # `move-node` and `declare-lost` trust the status port
 
-State: open. The reported case is fixed.
+State: fixed.
 
 **Found by** an earlier model review.
 
@@ -8,10 +8,10 @@ State: open. The reported case is fixed.
 
 **Cause.** The status port has no authentication.
 
-**Fix.** The status port of an operator, gateway or registry replica also serves HTTPS with the server's certificate. `declare-lost`, `move-node`, `add-gateway` and `remove-gateway` read their confirmations that way,
+**Fix.** The status port of every server also serves HTTPS with the server's certificate. `declare-lost`, `move-node`, `add-gateway`, `remove-gateway` and `remove-archive` read their confirmations that way,
 and count a server as silent unless it presents its own unrevoked certificate.
 
-**Cost.** Servers of earlier releases present none, so those commands need that release or an upgrade. The checks that only protect availability, and that of `remove-archive`, still use plain HTTP.
+**Cost.** Servers of earlier releases present none, so those commands need that release or an upgrade. The checks that only protect availability still use plain HTTP.
 
 **Test.** `LayoutCheckTest.moveNeedsAuthenticatedConfirmations` and `declarationNeedsAuthenticatedReports`.
-`archiveRemovalNeedsAnAuthenticatedReport` is an expected failure for `remove-archive`.
+`archiveRemovalNeedsAnAuthenticatedReport` covers `remove-archive`.

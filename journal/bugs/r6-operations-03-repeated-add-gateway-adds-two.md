@@ -1,6 +1,6 @@
 # Repeating an interrupted `add-gateway` can add a second gateway
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,12 @@ State: open.
 
 **Cause.** The suspension is the only record of a pending addition, and it ends before the start.
 
-**Possible fix.** Keep a marker of the command until its last step. There was no time to attempt it.
+**Fix.** `PendingChanges` records the servers of a change before its first write, until after its last. The repetition continues with them, and another change is refused unless it concerns one of them or a server that is not ready.
+The same record serves `remove-gateway`, `move-node`, `add-archive` and `remove-archive`. Their repetitions could add a second archive, move twice, or refuse before the bundles were written.
+`init` stages `lucerna.toml` first and renames it last, so its repetition may replace the leftovers, and no deployment exists without its sites. `set-sites`, `remove-archive` and `bundle` now take the lock too.
 
-**Test.** `LayoutCheckTest.repetitionOfAnInterruptedAdditionAddsOneGateway`, an expected failure.
+**Cost.** An interrupted change must be finished or corrected before the next. An `init` that is interrupted while it writes the bundles is complete, and its repetition asks for `lucerna bundle`.
+
+**Tests.** `LayoutCheckTest.repetitionOfAnInterruptedAdditionAddsOneGateway`. `InterruptedChangeTest` interrupts each command before each file change, repeats it, and compares the directory with that of one run.
+
+**Rejected.** Refusing every other change: a pending change that waits for a lost server could then never end.

@@ -1,6 +1,6 @@
 # `host install` accepts an outdated bundle, and reverts `settings.toml`
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,10 @@ State: open.
 
 **Cause.** `settings.toml` has no version that `RollbackCheck` could compare.
 
-**Possible fix.** Put its digest into the manifest, whose format released servers read. There was no time to attempt it.
+**Fix.** When `settings.toml`, `faucet` or `epoch_length_ms` differs from the last bundles, the manifest gets a new version, so the existing check refuses earlier bundles. A deleted `settings.toml` now reaches the hosts as an empty one.
 
-**Test.** `BundleTest.outdatedBundleUndoesNoChangeOfTheSettings`, an expected failure.
+**Cost.** One more version of the manifest for each such change.
+
+**Tests.** `BundleTest.outdatedBundleUndoesNoChangeOfTheSettings` and `deletionOfTheSettingsReachesTheHosts`.
+
+**Rejected.** A digest in the manifest, because released servers refuse an unknown key.

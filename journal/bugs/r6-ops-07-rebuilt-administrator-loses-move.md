@@ -1,6 +1,6 @@
 # Rebuilding the administrator's directory undoes the end of a move
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** Only the moved host gets the last manifest of a move, and the procedure copies the manifest from a gateway.
 
-**Possible fix.** Keep the latest manifest of all hosts in the rebuild. There was no time to attempt it.
+**Fix.** The administrator keeps a copy of the last signed manifest in `keys/administrator/`, and continues from it if `manifest.toml` is an earlier version of it.
+For a backup from before the move, the procedure takes the manifest from the moved server. A move now also asks for the last bundles on every host, and a suspension that remains blocks other changes.
 
-**Test.** `BundleTest.rebuiltAdministratorDirectoryKeepsTheEndOfAMove`, an expected failure.
+**Cost.** One more file write for each version.
+
+**Test.** `BundleTest.rebuiltAdministratorDirectoryKeepsTheEndOfAMove`.

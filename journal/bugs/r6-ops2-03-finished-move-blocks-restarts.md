@@ -1,6 +1,6 @@
 # After a finished move, the restart check refuses on the other hosts
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes. Nothing is lost, and each of the two refusals has a workaround that no message names.
 
@@ -10,6 +10,9 @@ And a `move-node` that was interrupted because of a mistyped address refused the
 **Cause.** The last manifest of a move goes only to the moved hosts, so the others keep the version that suspends them, and `LayoutCheck.checkReadyCount` counts no suspended server.
 The interrupted command has certified the new host's pending key, which `RemoteProvisioner.checkNewKey` then takes for the old host's. `HostKeys.generateKeys` keeps a pending key.
 
-**Workarounds.** Install the last bundles on every host. After a mistyped address, install the wrong bundle on the new host, and then run `host keygen` again.
+**Fix.** The restart check counts a server that is ready although this host's manifest suspends it, because no suspended server starts. Only the administrator's commands, which have the latest manifest, leave it out.
+A move accepts the key that its own pending attempt has certified, revokes that certificate, and issues one for the right address.
 
-**Tests.** `LayoutCheckTest.restartIsAllowedAfterAnotherServerHasMoved` and `BundleTest.mistypedAddressOfAMoveCanBeCorrected`, both expected failures.
+**Cost.** The mistyped host keeps the server's ports reserved.
+
+**Tests.** `LayoutCheckTest.restartIsAllowedAfterAnotherServerHasMoved`, `BundleTest.mistypedAddressOfAMoveCanBeCorrected` and `InterruptedChangeTest.pendingChangeAdmitsOnlyItsCorrectionAndTheMoveOfALostServer`.

@@ -1,6 +1,6 @@
 # A gateway ignores an edited `shard_count`
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `Deployment.load` replaces the file's gateways with the manifest's, and does not compare them.
 
-**Possible fix.** Refuse the difference, and add a command that changes the number. There was no time to attempt it.
+**Fix.** A gateway or archive refuses to start if its own entry differs from the manifest. `bundle`, `restart-gateways` and `upgrade run` refuse any difference before they stop a server. The message names the commands that make the change.
 
-**Test.** `ManifestTest.editedShardCountIsAppliedOrRefused`, an expected failure.
+**Cost.** An edit that 9953d830 ignored must be undone before the upgrade. The number of shards changes only by replacing the gateway.
+
+**Tests.** `ManifestTest.editedShardCountIsAppliedOrRefused` and `serverRefusesAnEditOfItsOwnEntry`.

@@ -36,6 +36,8 @@ public final class DurableFiles {
         void publishFile(Path temporaryFile) throws IOException;
     }
 
+    private static final DiskWriteHook WRITE_HOOK = DiskWriteHook.loadProvider();
+
     private DurableFiles() {}
 
     /** Creates {@code file}, and fails if it exists. Of concurrent calls exactly one succeeds. */
@@ -80,6 +82,7 @@ public final class DurableFiles {
 
     /** Deletes {@code file} if it exists. */
     public static void deleteFile(Path file) {
+        WRITE_HOOK.prepareFileChange(file);
         try {
             Files.deleteIfExists(file);
             syncDirectory(getParent(file));
@@ -89,6 +92,7 @@ public final class DurableFiles {
     }
 
     private static void writeFile(Path file, String text, Access access, Publisher publisher) throws IOException {
+        WRITE_HOOK.prepareFileChange(file);
         Path directory = getParent(file);
         createDirectories(directory);
         Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");

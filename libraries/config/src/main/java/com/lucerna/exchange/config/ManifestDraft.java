@@ -17,6 +17,9 @@ public final class ManifestDraft {
     public SiteLayout sites;
     public String preferredSite;
 
+    /** Whether the manifest gets a new version although its content is the same. */
+    public boolean needsNewVersion;
+
     private final DeploymentManifest source;
 
     public ManifestDraft(DeploymentManifest source) {

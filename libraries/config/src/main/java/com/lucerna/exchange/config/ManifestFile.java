@@ -16,6 +16,7 @@ import java.security.spec.X509EncodedKeySpec;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -113,7 +114,7 @@ public final class ManifestFile {
         try (var channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = channel.lock()) {
             FileOwners.inheritOwner(lockFile);
-            DeploymentManifest previous = readManifest(deployment);
+            DeploymentManifest previous = readLatestManifest(deployment);
             DeploymentManifest next = applyChange(previous, change);
             String body = TomlFormatter.formatDocument(TomlFiles.toTree(next));
             String signature = signText(SecretFiles.readSecret(keyFile), body);
@@ -121,13 +122,36 @@ public final class ManifestFile {
                 throw new UserInputException(keyFile + " is not the key of admin_public_key="
                         + deployment.exchange().adminPublicKey());
             }
-            DurableFiles.replaceFile(
-                    getFile(deployment), "signature = \"" + signature + "\"\n" + body, DurableFiles.Access.PUBLIC);
-            exportManifest(deployment, previous, next);
+            // Afterwards no manifest would name these files, so an interruption would leave them.
+            previous.archives().stream()
+                    .filter(archive -> next.archives().stream().noneMatch(other -> other.id() == archive.id()))
+                    .forEach(archive -> DurableFiles.deleteFile(deployment.getArchiveFile(archive.id())));
+            for (Path file : List.of(getFile(deployment), getSignedCopy(deployment))) {
+                DurableFiles.replaceFile(
+                        file, "signature = \"" + signature + "\"\n" + body, DurableFiles.Access.PUBLIC);
+            }
+            listOutdatedExports(deployment, next).forEach(TomlFiles::write);
             return next;
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot lock " + lockFile, exception);
         }
+    }
+
+    /** The rebuild of the administrator's directory copies in a host's manifest, which can be older than the backup's. */
+    private static DeploymentManifest readLatestManifest(Deployment deployment) {
+        DeploymentManifest present = readManifest(deployment);
+        Path file = getSignedCopy(deployment);
+        if (present.getVersion() == 0 || !Files.exists(file)) {
+            return present;
+        }
+        DeploymentManifest signed = parseManifest(
+                file, TomlFiles.readText(file), deployment.exchange().adminPublicKey());
+        return signed.isDerivedFrom(present) ? signed : present;
+    }
+
+    /** Returns the copy of the last manifest that this directory has signed. */
+    private static Path getSignedCopy(Deployment deployment) {
+        return deployment.getKeyDirectory(Deployment.ADMINISTRATOR_NAME).resolve(FILE_NAME);
     }
 
     private static DeploymentManifest applyChange(DeploymentManifest previous, Consumer<ManifestDraft> change) {
@@ -135,6 +159,7 @@ public final class ManifestFile {
             var draft = new ManifestDraft(previous);
             change.accept(draft);
             if (previous.getVersion() > 0
+                    && !draft.needsNewVersion
                     && draft.createManifest(previous.versions()).equals(previous)) {
                 return previous;
             }
@@ -147,12 +172,44 @@ public final class ManifestFile {
         }
     }
 
-    private static void exportManifest(
-            Deployment deployment, DeploymentManifest previous, DeploymentManifest manifest) {
-        listOutdatedExports(deployment, manifest).forEach(TomlFiles::write);
-        previous.archives().stream()
-                .filter(archive -> manifest.archives().stream().noneMatch(other -> other.id() == archive.id()))
-                .forEach(archive -> DurableFiles.deleteFile(deployment.getArchiveFile(archive.id())));
+    /** Throws if an exported file differs from the manifest, because servers would ignore that edit. */
+    public static void checkExports(Deployment deployment) {
+        Set<Path> files =
+                listOutdatedExports(deployment, deployment.loadManifest()).keySet();
+        if (!files.isEmpty()) {
+            throw createEditRefusal(files);
+        }
+    }
+
+    /** The same for the entry of one gateway or archive. Another server's entry can be outdated while a command changes it. */
+    public static void checkOwnExport(Deployment deployment, String nodeName) {
+        DeploymentManifest manifest = deployment.loadManifest();
+        Path exchangeFile = Deployment.getExchangeFile(deployment.directory());
+        for (int id : manifest.listGatewayIds()) {
+            if (nodeName.equals(Deployment.getGatewayName(id)) && Files.exists(exchangeFile)) {
+                var gateways =
+                        TomlFiles.read(exchangeFile, ExchangeConfig.class).gateways();
+                if (id < gateways.size()
+                        && !gateways.get(id).equals(manifest.gateways().get(id))) {
+                    throw createEditRefusal(Set.of(exchangeFile));
+                }
+            }
+        }
+        for (DeploymentManifest.Archive archive : manifest.archives()) {
+            Path file = deployment.getArchiveFile(archive.id());
+            if (nodeName.equals(Deployment.getArchiveName(archive.id()))
+                    && Files.exists(file)
+                    && !TomlFiles.read(file, ArchiveConfig.class).equals(archive.toConfig())) {
+                throw createEditRefusal(Set.of(file));
+            }
+        }
+    }
+
+    private static UserInputException createEditRefusal(Set<Path> files) {
+        return new UserInputException("the addresses or shards in " + files + " differ from " + FILE_NAME
+                + ", which servers follow. Undo the edit: 'lucerna cluster set-sites' without options, or a host's bundle, exports"
+                + " the files again. Change an address with 'lucerna cluster move-node', and shard_count with 'add-gateway --shards'"
+                + " and 'remove-gateway'");
     }
 
     /** Returns the expected content of each exported file that differs from {@code manifest}. */

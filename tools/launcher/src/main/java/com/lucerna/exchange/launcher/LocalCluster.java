@@ -216,10 +216,34 @@ public final class LocalCluster implements AutoCloseable {
     public void waitUntilReady(List<Node> nodes) {
         Duration timeout =
                 nodes.stream().anyMatch(node -> node.kind() == Node.Kind.ARCHIVE) ? archiveStartTimeout : START_TIMEOUT;
-        Waits.waitUntil("the servers are ready; see " + deployment.directory().resolve("logs"), timeout, () -> {
+        boolean isReady = Waits.pollUntil(timeout, () -> {
             nodes.forEach(this::checkRunning);
             return listReadyNodes(nodes, StatusClient.POLL_TIMEOUT).size() == nodes.size();
         });
+        if (!isReady) {
+            throw new UserInputException(
+                    "timed out after " + timeout.toSeconds() + " s waiting until the servers are ready; see "
+                            + deployment.directory().resolve("logs") + describeUnreadyNodes(nodes));
+        }
+    }
+
+    /** The others wait for the registry, which comes first. */
+    private String describeUnreadyNodes(List<Node> nodes) {
+        List<Node> relevantNodes = Stream.concat(Node.listRegistryServers(deployment).stream(), nodes.stream())
+                .distinct()
+                .toList();
+        Map<Node, JsonNode> statuses = statusClient.readStatuses(relevantNodes, StatusClient.COMMAND_TIMEOUT);
+        var text = new StringBuilder();
+        for (Node node : relevantNodes) {
+            JsonNode status = statuses.get(node);
+            if (status == null) {
+                text.append('\n').append(node.getName()).append(" does not answer.");
+            } else if (!isReady(status) || !status.path("alarms").isEmpty()) {
+                text.append('\n').append(node.getName()).append(isReady(status) ? " has an alarm." : " is not ready.");
+                status.path("alarms").forEach(alarm -> text.append(' ').append(alarm.asString("")));
+            }
+        }
+        return text.toString();
     }
 
     /** Throws, with the end of the server's log, unless it is running. */

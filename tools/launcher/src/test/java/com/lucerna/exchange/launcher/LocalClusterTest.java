@@ -119,6 +119,24 @@ class LocalClusterTest {
     }
 
     @Test
+    void timeoutNamesTheRegistryAndItsAlarm(@TempDir Path directory) throws IOException {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        Node archive = Node.ofArchive(DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK));
+        new ProcessTable(deployment).recordProcess(archive, ProcessHandle.current());
+        LocalCluster cluster =
+                new LocalCluster(deployment, /* isDetached= */ false).setArchiveStartTimeout(Duration.ZERO);
+        HttpServer registry = startStatusServer(
+                deployment, Node.REGISTRY, "{\"ready\": false, \"alarms\": [\"It lacks entries.\"]}", Duration.ZERO);
+        try {
+            assertThatThrownBy(() -> cluster.waitUntilReady(List.of(archive)))
+                    .hasMessageEndingWith("registry is not ready. It lacks entries.\narchive-0 does not answer.");
+        } finally {
+            registry.stop(0);
+        }
+    }
+
+    @Test
     void reportsNoRestartOfAServerThatItDidNotStart(@TempDir Path directory) throws IOException {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));

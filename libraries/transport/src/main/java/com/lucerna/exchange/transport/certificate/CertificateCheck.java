@@ -1,6 +1,7 @@
 package com.lucerna.exchange.transport.certificate;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.transport.CertificateSubjects;
 import com.lucerna.exchange.transport.PeerIdentity;
@@ -26,6 +27,7 @@ public final class CertificateCheck {
     /** Throws unless the exchange's authority issued the certificate of {@code nodeName} to {@code expected}, and the manifest lets it start. */
     public static void checkCertificate(Deployment deployment, String nodeName, PeerIdentity expected) {
         deployment.loadManifest().checkStartable(nodeName);
+        ManifestFile.checkOwnExport(deployment, nodeName);
         Path file = deployment.getCertificateFile(nodeName);
         Path authorityFile = deployment.getAuthorityCertificateFile();
         X509Certificate certificate = readCertificate(file);

@@ -60,6 +60,7 @@ final class ArchiveServer {
 
     private final int archiveId;
     private final ArchiveConfig config;
+    private final TlsCredentials credentials;
     private final ArchivedLog log;
     private final LogWriter writer;
     private final SnapshotCatalog catalog;
@@ -87,7 +88,7 @@ final class ArchiveServer {
         ArchiveSettings settings = deployment.loadSettings("archive", ArchiveSettings.class, ArchiveSettings.DEFAULTS);
         CertificateCheck.checkCertificate(deployment, name, new PeerIdentity(PeerIdentity.Role.ARCHIVE, 0, archiveId));
         // An archive may run during a restore, so it reads the history id for each link.
-        TlsCredentials credentials = TlsCredentials.load(deployment, name)
+        credentials = TlsCredentials.load(deployment, name)
                 .bindHistory(new HistoryBinding(
                         () -> ExchangeHistory.loadHistory(deployment).historyId(), _ -> false));
         ArchiveDirectory directory = ArchiveDirectory.locateArchive(deployment, archiveId);
@@ -184,6 +185,7 @@ final class ArchiveServer {
     TelemetryServer startAgents() {
         var telemetry = new TelemetryServer(
                 new InetSocketAddress(config.host(), config.statusPort()),
+                credentials,
                 createMetrics(),
                 () -> getLagMs() < MAX_LAG_MS && !stallDetector.isStalled(),
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus()));

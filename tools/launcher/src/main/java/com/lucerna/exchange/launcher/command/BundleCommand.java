@@ -8,6 +8,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -49,6 +50,10 @@ public final class BundleCommand implements Subcommand, Runnable {
         if (!publicKeys.isPresent() && (registryHosts != null || !names.isEmpty())) {
             throw new UserInputException("a NAME or --registry needs --public-keys");
         }
+        ProvisioningLock.runWithLock(deployment, () -> writeBundles(deployment));
+    }
+
+    private void writeBundles(Deployment deployment) {
         SettingsCheck.checkAllTables(deployment);
         DeploymentBuilder.replaceKeys(
                 deployment, names.stream().map(Node::parseName).toList(), publicKeys.createProvisioner());

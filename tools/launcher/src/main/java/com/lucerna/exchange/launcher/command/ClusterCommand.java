@@ -11,9 +11,13 @@ import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.LayoutCheck;
+import com.lucerna.exchange.launcher.provision.PendingChanges;
+import com.lucerna.exchange.launcher.provision.PendingChanges.Action;
+import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import com.lucerna.exchange.launcher.status.ClusterReport;
 import com.lucerna.exchange.launcher.status.ExchangeStatus;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -43,9 +47,16 @@ import tools.jackson.databind.node.ObjectNode;
         })
 public final class ClusterCommand implements Subcommand {
     private static void printPendingChanges(LocalCluster cluster) {
-        for (String name : cluster.getDeployment().loadManifest().suspendedNodes()) {
-            System.out.println("Pending: " + name
-                    + " is suspended until its 'lucerna cluster' command has ended. Repeat one that was interrupted.");
+        Deployment deployment = cluster.getDeployment();
+        for (String name : deployment.loadManifest().suspendedNodes()) {
+            System.out.println(
+                    "Pending: " + name
+                            + " is suspended until its 'lucerna cluster' command has ended, and this directory has the result.");
+        }
+        if (Files.exists(deployment.getAuthorityKeyFile())) {
+            new PendingChanges(cluster)
+                    .listCommands()
+                    .forEach(command -> System.out.println("Pending: repeat " + command + ", unless it still runs."));
         }
     }
 
@@ -129,9 +140,21 @@ public final class ClusterCommand implements Subcommand {
         public void run() {
             Deployment deployment = deploymentOption.loadDeployment();
             deployment.loadManifest().getSiteLayout().checkSurvivors("archives", List.of(host), 0);
-            int archiveId = DeploymentBuilder.addArchive(deployment, host, publicKeys.createProvisioner());
-            publicKeys.publishBundles(deployment);
-            System.out.println("Created " + Deployment.getArchiveName(archiveId) + ".");
+            var pendingChanges = new PendingChanges(new LocalCluster(deployment, true));
+            ProvisioningLock.runWithLock(deployment, () -> {
+                List<Node> archives = pendingChanges.findAddition(Action.ADD_ARCHIVE, List.of(host));
+                if (archives.isEmpty()) {
+                    archives = List.of(Node.ofArchive(DeploymentBuilder.getNextArchiveId(deployment)));
+                    pendingChanges.recordStart(Action.ADD_ARCHIVE, Map.of(archives.getFirst(), host));
+                    DeploymentBuilder.addArchive(deployment, host, publicKeys.createProvisioner());
+                }
+                // The interruption can have preceded the manifest's export.
+                deployment.updateManifest(_ -> {});
+                DeploymentBuilder.finishNodes(deployment, archives);
+                publicKeys.publishBundles(deployment);
+                pendingChanges.recordEnd(archives);
+                System.out.println("Created " + archives.getFirst().getName() + ".");
+            });
         }
     }
 
@@ -149,10 +172,12 @@ public final class ClusterCommand implements Subcommand {
         @Override
         public void run() {
             Deployment deployment = deploymentOption.loadDeployment();
-            SiteLayout layout = sites.assignHosts(deployment.loadManifest().getSiteLayout());
-            new LayoutCheck(new LocalCluster(deployment, true)).checkSiteLoss(layout, Map.of(), List.of());
-            deployment.updateManifest(sites::updateDraft);
-            layout.hosts().forEach(entry -> System.out.println(entry.site() + " " + entry.host()));
+            ProvisioningLock.runWithLock(deployment, () -> {
+                SiteLayout layout = sites.assignHosts(deployment.loadManifest().getSiteLayout());
+                new LayoutCheck(new LocalCluster(deployment, true)).checkSiteLoss(layout, Map.of(), List.of());
+                deployment.updateManifest(sites::updateDraft);
+                layout.hosts().forEach(entry -> System.out.println(entry.site() + " " + entry.host()));
+            });
         }
     }
 

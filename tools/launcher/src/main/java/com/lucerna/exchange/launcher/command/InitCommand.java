@@ -137,8 +137,8 @@ public final class InitCommand implements Subcommand, Runnable {
                 plan,
                 registryHosts.subList(1, registryHosts.size()),
                 hosts.archives(),
+                sites::updateDraft,
                 publicKeys.createProvisioner());
-        deployment.updateManifest(sites::updateDraft);
         System.out.println("Created exchange " + deployment.exchange().exchangeId() + " in " + deployment.directory());
         publicKeys.publishBundles(deployment);
     }

@@ -10,8 +10,12 @@ import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.NodeFiles;
+import com.lucerna.exchange.launcher.provision.PendingChanges;
+import com.lucerna.exchange.launcher.provision.PendingChanges.Action;
+import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -45,6 +49,21 @@ final class RemoveArchiveCommand implements Runnable {
         Deployment deployment = deploymentOption.loadDeployment();
         List<Node> removedArchives =
                 names.stream().distinct().map(Node::parseName).toList();
+        var cluster = new LocalCluster(deployment, true);
+        var pendingChanges = new PendingChanges(cluster);
+        ProvisioningLock.runWithLock(deployment, () -> {
+            if (!pendingChanges.isStarted(Action.REMOVE_ARCHIVE, removedArchives)
+                    || !Collections.disjoint(removedArchives, Node.listArchives(deployment))) {
+                checkRemovable(cluster, removedArchives);
+                pendingChanges.recordRemovalStart(Action.REMOVE_ARCHIVE, removedArchives);
+            }
+            removeArchives(cluster, removedArchives);
+            pendingChanges.recordEnd(removedArchives);
+        });
+    }
+
+    private void checkRemovable(LocalCluster cluster, List<Node> removedArchives) {
+        Deployment deployment = cluster.getDeployment();
         List<Node> archives = Node.listArchives(deployment);
         removedArchives.stream()
                 .filter(archive -> !archives.contains(archive))
@@ -52,18 +71,26 @@ final class RemoveArchiveCommand implements Runnable {
                 .ifPresent(archive -> {
                     throw new UserInputException("the deployment has no archive with name=" + archive.getName());
                 });
-        var cluster = new LocalCluster(deployment, true);
         new LayoutCheck(cluster).checkSiteLoss(deployment.loadManifest().getSiteLayout(), Map.of(), removedArchives);
-        boolean hasRemainingArchive = archives.size() > removedArchives.size();
-        if (hasRemainingArchive && !isLossAccepted) {
+        // A revoked archive can no longer report, and the interrupted run that revoked it has passed this check.
+        boolean isChecked = new PendingChanges(cluster).isStarted(Action.REMOVE_ARCHIVE, removedArchives)
+                && removedArchives.stream().anyMatch(archive -> NodeFiles.isRevoked(deployment, archive.getName()));
+        if (archives.size() > removedArchives.size() && !isLossAccepted && !isChecked) {
             checkHistoryIsCopied(
-                    removedArchives, cluster.getStatusClient().readStatuses(archives, StatusClient.COMMAND_TIMEOUT));
+                    removedArchives,
+                    StatusClient.createAuthenticated(deployment).readStatuses(archives, StatusClient.COMMAND_TIMEOUT));
         }
-        cluster.stopNodes(removedArchives);
+    }
+
+    private void removeArchives(LocalCluster cluster, List<Node> removedArchives) {
+        Deployment deployment = cluster.getDeployment();
         removedArchives.forEach(archive -> NodeFiles.revokeCertificate(deployment, archive.getName()));
+        cluster.stopNodes(removedArchives);
         deployment.updateManifest(
                 draft -> draft.archives.removeIf(entry -> removedArchives.contains(Node.ofArchive(entry.id()))));
+        Bundle.deleteBundles(deployment, removedArchives);
         ScrapeTargets.writeFile(deployment);
+        boolean hasRemainingArchive = !deployment.listArchiveIds().isEmpty();
         String nameList = String.join(", ", names);
         System.out.println(
                 "Removed " + nameList + "."
@@ -85,9 +112,10 @@ final class RemoveArchiveCommand implements Runnable {
                     .filter(other -> !removedArchives.contains(other.getKey()))
                     .map(Map.Entry::getValue)
                     .noneMatch(other -> own == null ? hasWholeHistory(other) : coversHistory(other, own))) {
-                throw new UserInputException("no other running archive has all that " + archive.getName()
-                        + (own == null ? ", which does not answer, may have" : " has")
-                        + "; wait until one has copied it, or repeat with --accept-loss to give that up");
+                throw new UserInputException(
+                        "no other running archive has all that " + archive.getName()
+                                + (own == null ? ", which does not answer, may have" : " has")
+                                + "; wait until one has copied it, upgrade an archive of an earlier release, whose reports lack a certificate, or repeat with --accept-loss to give that up");
             }
         }
     }

@@ -4,7 +4,6 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.Hosts;
 import com.lucerna.exchange.config.KeyDirectory;
-import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -51,13 +50,6 @@ record LocalChecks(Deployment deployment) {
     private String checkFiles() {
         AuthorityTrustManager.load(deployment);
         SettingsCheck.checkAllTables(deployment);
-        Set<Path> editedFiles = ManifestFile.listOutdatedExports(deployment, deployment.loadManifest())
-                .keySet();
-        if (!editedFiles.isEmpty()) {
-            throw new UserInputException(
-                    "the addresses or shards in " + editedFiles + " differ from " + ManifestFile.FILE_NAME
-                            + ", which servers follow; 'lucerna cluster set-sites' without options exports it again");
-        }
         int generation = new LocalCluster(deployment, true).listGenerations().getLast();
         return "generation=" + generation + " fingerprint="
                 + TrustedKeys.collectForCluster(deployment, generation).computeFingerprint();

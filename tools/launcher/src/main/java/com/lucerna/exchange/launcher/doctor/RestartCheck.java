@@ -64,7 +64,9 @@ record RestartCheck(Deployment deployment) {
         return "enough other servers remain";
     }
 
-    /** A firewall may hide the status ports of other hosts. A server behind one counts if it accepts its clients' connections. */
+    /**
+     * A firewall may hide the status ports of other hosts. A server behind one counts if it accepts its clients' connections.
+     * So does a suspended one, because this host can lack the manifest that has ended the suspension. */
     private List<Node> listServingNodes(LocalCluster cluster, List<Node> nodes) {
         Map<Node, JsonNode> statuses = cluster.getStatusClient().readStatuses(nodes, StatusClient.COMMAND_TIMEOUT);
         return nodes.stream()

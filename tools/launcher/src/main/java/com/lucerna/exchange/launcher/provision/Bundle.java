@@ -12,6 +12,7 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.transport.PemCertificate;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
@@ -52,13 +53,21 @@ public record Bundle(
         return deployment.directory().resolve("bundles");
     }
 
-    static Path getFile(Deployment deployment, Node node) {
+    private static Path getFile(Deployment deployment, Node node) {
         return getDirectory(deployment).resolve(node.getName() + ".bundle");
+    }
+
+    public static void deleteBundles(Deployment deployment, List<Node> nodes) {
+        nodes.stream()
+                .map(node -> getFile(deployment, node))
+                .filter(Files::exists)
+                .forEach(DurableFiles::deleteFile);
     }
 
     /** Writes the current bundle of each server that holds its own keys, and returns their directory. */
     public static Path writeBundles(Deployment deployment) {
         Path directory = getDirectory(deployment);
+        BundledSettings.updateManifest(deployment);
         new RevocationRecords(deployment).updateHistory();
         for (Node node : new LocalCluster(deployment, true).listNodes()) {
             KeyDirectory keys = deployment.getKeys(node.getName());

@@ -26,9 +26,9 @@ import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -82,16 +83,27 @@ public final class DeploymentBuilder {
             List<String> otherRegistryHosts,
             List<String> archiveHosts,
             Provisioner provisioner) {
-        if (Deployment.isInitialized(directory)
-                || Files.exists(directory.resolve("keys"))
-                || Files.exists(directory.resolve("data"))) {
-            throw new UserInputException(directory + " holds a deployment, or part of one; choose another --dir");
-        }
+        return createDeployment(directory, plan, otherRegistryHosts, archiveHosts, _ -> {}, provisioner);
+    }
+
+    /** The same, with the sites of {@code siteChange}. It replaces the files of an interrupted call. */
+    public static Deployment createDeployment(
+            Path directory,
+            DeploymentPlan plan,
+            List<String> otherRegistryHosts,
+            List<String> archiveHosts,
+            Consumer<ManifestDraft> siteChange,
+            Provisioner provisioner) {
+        var staged = new StagedDeployment(directory);
+        staged.checkUnused();
         int basePort = plan.basePort() == 0 ? FreePorts.findRange() : plan.basePort();
         var builder = new DeploymentBuilder(
                 provisioner, new PortAllocator(basePort, provisioner.hasFixedPorts()), plan.registryHost());
         SigningKey adminKey = SigningKey.generateKey(RANDOM);
         var deployment = new Deployment(directory.toAbsolutePath().normalize(), builder.planExchange(plan, adminKey));
+        if (staged.hasAttempt()) {
+            ProvisioningLock.runWithLock(deployment, staged::deleteAttempt);
+        }
         Optional<List<RegistryReplicas.Replica>> replicas = Optional.of(otherRegistryHosts)
                 .filter(hosts -> !hosts.isEmpty())
                 .map(hosts -> builder.planReplicas(
@@ -103,15 +115,18 @@ public final class DeploymentBuilder {
         List<DeploymentManifest.Archive> archives = mapWithIndex(archiveHosts, builder::planArchive);
 
         SettingsCheck.checkAllTables(deployment);
-        writeAdministratorKeys(deployment, adminKey);
-        builder.provisionNodes(deployment);
-        deployment.updateManifest(draft -> {
-            replicas.ifPresent(list -> replaceReplicas(draft, list));
-            draft.archives.addAll(archives);
+        ProvisioningLock.runWithLock(deployment, () -> {
+            staged.startAttempt(deployment.exchange());
+            writeAdministratorKeys(deployment, adminKey);
+            builder.provisionNodes(deployment);
+            deployment.updateManifest(siteChange.andThen(draft -> {
+                replicas.ifPresent(list -> replaceReplicas(draft, list));
+                draft.archives.addAll(archives);
+            }));
+            deployment.saveCluster(cluster);
+            builder.finishNodes(deployment);
+            staged.commitAttempt();
         });
-        deployment.saveCluster(cluster);
-        deployment.saveExchange();
-        builder.finishNodes(deployment);
         return deployment;
     }
 
@@ -158,11 +173,7 @@ public final class DeploymentBuilder {
 
     public static int addArchive(Deployment deployment, String host, Provisioner provisioner) {
         return ProvisioningLock.callWithLock(deployment, () -> {
-            List<Integer> archiveIds = deployment.listArchiveIds();
-            int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
-            while (NodeFiles.isRevoked(deployment, Deployment.getArchiveName(archiveId))) {
-                archiveId++;
-            }
+            int archiveId = getNextArchiveId(deployment);
             var builder = new DeploymentBuilder(deployment, provisioner);
             DeploymentManifest.Archive archive = builder.planArchive(archiveId, host);
             builder.provisionNodes(deployment);
@@ -170,6 +181,15 @@ public final class DeploymentBuilder {
             builder.finishNodes(deployment);
             return archiveId;
         });
+    }
+
+    public static int getNextArchiveId(Deployment deployment) {
+        List<Integer> archiveIds = deployment.listArchiveIds();
+        int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
+        while (NodeFiles.isRevoked(deployment, Deployment.getArchiveName(archiveId))) {
+            archiveId++;
+        }
+        return archiveId;
     }
 
     /** Adds a suspended gateway on each of {@code hosts}, and returns them. */
@@ -184,7 +204,6 @@ public final class DeploymentBuilder {
             draft.gateways.addAll(gateways);
             nodes.forEach(node -> draft.suspendedNodes.add(node.getName()));
         });
-        builder.finishNodes(deployment);
         return nodes;
     }
 
@@ -326,9 +345,13 @@ public final class DeploymentBuilder {
         hostsByNewNode.forEach((node, host) -> provisioner.provisionNode(deployment, node, host));
     }
 
-    /** Call it once the configuration names the new servers. */
     private void finishNodes(Deployment deployment) {
-        for (Node node : hostsByNewNode.keySet()) {
+        finishNodes(deployment, hostsByNewNode.keySet());
+    }
+
+    /** Call it once the configuration names the new {@code nodes}. It can be repeated. */
+    public static void finishNodes(Deployment deployment, Collection<Node> nodes) {
+        for (Node node : nodes) {
             DurableFiles.deleteFile(deployment.getKeys(node.getName()).getUnfinishedMarker());
         }
         ScrapeTargets.writeFile(deployment);

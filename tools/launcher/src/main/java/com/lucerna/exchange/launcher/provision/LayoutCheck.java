@@ -17,16 +17,22 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * The checks of every command that adds, moves, removes or restarts a server. They cover each cluster that is not retired, and
- * count no server that the manifest suspends as ready.
+ * The checks of every command that adds, moves, removes or restarts a server. They cover each cluster that is not retired.
  *
  * @param readinessFilter returns the ready ones of the given servers
  */
 public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readinessFilter) {
     private static final int MIN_REMAINING_GATEWAY_COUNT = 2;
 
+    /** For the administrator's directory, which has the latest manifest: a server that it suspends is not ready. */
     public LayoutCheck(LocalCluster cluster) {
-        this(cluster, nodes -> cluster.listReadyNodes(nodes, StatusClient.COMMAND_TIMEOUT));
+        this(
+                cluster,
+                nodes -> cluster.listReadyNodes(
+                        nodes.stream()
+                                .filter(node -> !isSuspended(cluster, node))
+                                .toList(),
+                        StatusClient.COMMAND_TIMEOUT));
     }
 
     /** Throws unless the servers can lose any one site of {@code layout} after the change, and after a pending removal. */
@@ -44,11 +50,11 @@ public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readin
 
     private boolean isRemovalPending(Node node) {
         return node.kind() == Node.Kind.GATEWAY
-                && isSuspended(node)
+                && isSuspended(cluster, node)
                 && NodeFiles.isRevoked(cluster.getDeployment(), node.getName());
     }
 
-    private boolean isSuspended(Node node) {
+    private static boolean isSuspended(LocalCluster cluster, Node node) {
         return cluster.getDeployment().loadManifest().suspendedNodes().contains(node.getName());
     }
 
@@ -106,9 +112,8 @@ public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readin
     }
 
     private void checkReadyCount(List<Node> group, List<Node> stoppedNodes, int minCount, String minCountText) {
-        List<Node> readyNodes = readinessFilter.apply(group.stream()
-                .filter(node -> !stoppedNodes.contains(node) && !isSuspended(node))
-                .toList());
+        List<Node> readyNodes = readinessFilter.apply(
+                group.stream().filter(node -> !stoppedNodes.contains(node)).toList());
         if (readyNodes.size() < minCount) {
             throw new UserInputException(minCountText + " of " + listNames(group) + " must stay and be ready, but only "
                     + listNames(readyNodes)

@@ -61,7 +61,7 @@ final class LocalProvisioner implements Provisioner {
     }
 
     @Override
-    public void checkNewKey(Deployment deployment, Node node) {
+    public void checkNewKey(Deployment deployment, Node node, boolean mayKeepKey) {
         if (Files.exists(deployment.getKeys(node.getName()).getPublicKeysFile())) {
             throw new UserInputException("node=" + node.getName() + " generates its own keys: run 'lucerna host keygen "
                     + node.getName() + "' on its new host, and pass --public-keys");

@@ -63,7 +63,7 @@ public final class NodeFiles {
     }
 
     /** Returns whether {@code nodeName} has a certificate in this directory that the manifest revokes. */
-    static boolean isRevoked(Deployment deployment, String nodeName) {
+    public static boolean isRevoked(Deployment deployment, String nodeName) {
         return Files.exists(deployment.getCertificateFile(nodeName))
                 && deployment.loadManifest().revokedCertificates().contains(readSerialNumber(deployment, nodeName));
     }

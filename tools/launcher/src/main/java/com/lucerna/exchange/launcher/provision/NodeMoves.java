@@ -24,7 +24,7 @@ record NodeMoves(LocalCluster cluster, Map<Node, String> hostsByNode, Provisione
         hostsByNode.forEach((node, host) -> {
             provisioner.checkNode(node, host, deployment.exchange().registry().host());
             if (!isRecorded(node) || NodeFiles.isRevoked(deployment, node.getName())) {
-                provisioner.checkNewKey(deployment, node);
+                provisioner.checkNewKey(deployment, node, hasReplacedKey(node));
             }
             List<Integer> ports = PortAllocator.listPorts(deployment, node);
             Stream<String> presentOwners = cluster.listNodes().stream()
@@ -55,8 +55,22 @@ record NodeMoves(LocalCluster cluster, Map<Node, String> hostsByNode, Provisione
 
     /** Returns whether an earlier run of the command has put this move into the manifest. */
     private boolean isRecorded(Node node) {
-        return cluster.getDeployment().loadManifest().suspendedNodes().contains(node.getName())
-                && getHost(node).equals(hostsByNode.get(node));
+        Deployment deployment = cluster.getDeployment();
+        return getHost(node).equals(hostsByNode.get(node))
+                && (hasReplacedKey(node) || (isSuspended(node) && NodeFiles.isRevoked(deployment, node.getName())));
+    }
+
+    /** Returns whether the certified key is that of a pending change, which no old host has. It may serve another address too. */
+    private boolean hasReplacedKey(Node node) {
+        Deployment deployment = cluster.getDeployment();
+        return new PendingChanges(cluster)
+                .findOldSerialNumber(node)
+                .filter(serialNumber -> !serialNumber.equals(NodeFiles.readSerialNumber(deployment, node.getName())))
+                .isPresent();
+    }
+
+    private boolean isSuspended(Node node) {
+        return cluster.getDeployment().loadManifest().suspendedNodes().contains(node.getName());
     }
 
     private String getHost(Node node) {

@@ -24,8 +24,8 @@ public interface Provisioner {
     /** Writes what the administrator's directory holds of {@code node}. */
     void provisionNode(Deployment deployment, Node node, String host);
 
-    /** Throws unless it has a TLS key for the existing {@code node} that differs from the certified one. It writes nothing. */
-    void checkNewKey(Deployment deployment, Node node);
+    /** Throws unless it has a TLS key for the existing {@code node} that differs from the certified one, or {@code mayKeepKey}. It writes nothing. */
+    void checkNewKey(Deployment deployment, Node node, boolean mayKeepKey);
 
     /** Certifies a new TLS key of {@code node} in place of the one that the manifest revokes. It can be repeated after a crash. */
     void replaceKey(Deployment deployment, Node node, String host);

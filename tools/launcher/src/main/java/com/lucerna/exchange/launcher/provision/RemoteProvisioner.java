@@ -45,9 +45,11 @@ record RemoteProvisioner(Path publicKeyDirectory) implements Provisioner {
     }
 
     @Override
-    public void checkNewKey(Deployment deployment, Node node) {
-        if (PemCertificate.extractPublicKey(PemCertificate.readText(deployment.getCertificateFile(node.getName())))
-                .equals(readKeys(node).tlsKey())) {
+    public void checkNewKey(Deployment deployment, Node node, boolean mayKeepKey) {
+        if (!mayKeepKey
+                && PemCertificate.extractPublicKey(
+                                PemCertificate.readText(deployment.getCertificateFile(node.getName())))
+                        .equals(readKeys(node).tlsKey())) {
             throw new UserInputException(PublicKeys.getFile(publicKeyDirectory, node)
                     + " has the TLS key of the old host; run 'lucerna host keygen " + node.getName()
                     + "' on the new one");
@@ -58,6 +60,11 @@ record RemoteProvisioner(Path publicKeyDirectory) implements Provisioner {
     @Override
     public void replaceKey(Deployment deployment, Node node, String host) {
         provisionNode(deployment, node, host);
+        // The correction of a pending move's address keeps the key.
+        if (NodeFiles.isRevoked(deployment, node.getName())) {
+            NodeFiles.revokeCertificate(deployment, node.getName());
+            NodeFiles.writeCertificate(deployment, node, host, readKeys(node).tlsKey());
+        }
     }
 
     private static void revokeCertificate(Deployment deployment, Node node, KeyDirectory keys) {

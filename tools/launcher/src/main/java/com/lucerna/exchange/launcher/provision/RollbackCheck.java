@@ -50,7 +50,8 @@ final class RollbackCheck {
                             + installedSecrets.file() + " and repeat this command");
         }
         if (!merged.loadManifest().isDerivedFrom(installed.loadManifest())) {
-            throw createRefusal("manifest version=" + installed.loadManifest().getVersion());
+            throw createRefusal("manifest version=" + installed.loadManifest().getVersion()
+                    + ", a change of the servers or of settings.toml");
         }
     }
 

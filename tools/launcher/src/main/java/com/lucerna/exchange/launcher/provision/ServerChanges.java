@@ -1,16 +1,15 @@
 package com.lucerna.exchange.launcher.provision;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.DeploymentManifest;
-import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ManifestDraft;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
+import com.lucerna.exchange.launcher.provision.PendingChanges.Action;
 import com.lucerna.exchange.replication.state.ClusterState;
-import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,7 @@ import java.util.stream.Collectors;
 
 /**
  * Adds, removes and moves servers of a running exchange (journal/deployment-manifest.md). A first version of the manifest suspends the
- * server. Once the {@link Confirmations} are complete, a second one ends that. A repeated call continues an interrupted one.
+ * server. Once the {@link Confirmations} are complete, a second one ends that. A repeated call continues an interrupted one: see {@link PendingChanges}.
  */
 public final class ServerChanges {
     private final LocalCluster cluster;
@@ -28,6 +27,7 @@ public final class ServerChanges {
     private final Consumer<String> progress;
     private final Confirmations confirmations;
     private final LayoutCheck layoutCheck;
+    private final PendingChanges pendingChanges;
 
     /**
      * Changes nothing yet.
@@ -43,55 +43,61 @@ public final class ServerChanges {
         deployment = cluster.getDeployment();
         confirmations = new Confirmations(cluster, timeout, progress);
         layoutCheck = new LayoutCheck(cluster);
+        pendingChanges = new PendingChanges(cluster);
     }
 
     /** Adds a gateway on each of {@code hosts}, starts those whose keys are in this directory, and returns them all. */
     public List<Node> addGateways(List<String> hosts, int shardCount, Provisioner provisioner) {
         return ProvisioningLock.callWithLock(deployment, () -> {
-            DeploymentManifest manifest = deployment.loadManifest();
-            List<Node> gateways = Node.listGateways(deployment).stream()
-                    .filter(node -> manifest.suspendedNodes().contains(node.getName())
-                            && !NodeFiles.isRevoked(deployment, node.getName()))
-                    .toList();
-            if (!gateways.stream()
-                    .map(node -> manifest.gateways().get(node.id()).host())
-                    .toList()
-                    .equals(hosts)) {
-                Map<Node, String> hostsByNode = new LinkedHashMap<>();
-                hosts.forEach(host ->
-                        hostsByNode.put(Node.ofGateway(manifest.gateways().size() + hostsByNode.size()), host));
+            List<Node> gateways = pendingChanges.findAddition(Action.ADD_GATEWAY, hosts);
+            boolean isCreated = !gateways.isEmpty();
+            int firstId = deployment.loadManifest().gateways().size();
+            Map<Node, String> hostsByNode = new LinkedHashMap<>();
+            for (int index = 0; index < hosts.size(); index++) {
+                hostsByNode.put(isCreated ? gateways.get(index) : Node.ofGateway(firstId + index), hosts.get(index));
+            }
+            if (!isCreated) {
                 checkSiteLoss(hostsByNode);
                 confirmations.checkRunning(confirmations.listConfirmers(hostsByNode.keySet()));
+            }
+            pendingChanges.recordStart(Action.ADD_GATEWAY, hostsByNode);
+            if (!isCreated) {
                 deployment.updateManifest(siteChange);
                 gateways = DeploymentBuilder.addGateways(deployment, hosts, shardCount, provisioner);
             }
-            publishAndWait(gateways);
-            resumeNodes(gateways);
+            DeploymentBuilder.finishNodes(deployment, gateways);
+            confirmAndResume(gateways);
             return gateways;
         });
     }
 
     /** Drains those of {@code gateways} that run on this machine, revokes their certificates, and removes them from the witnesses. */
     public void removeGateways(List<Node> gateways) {
-        ProvisioningLock.callWithLock(deployment, () -> {
-            checkRemovable(gateways);
-            confirmations.checkRunning(confirmations.listConfirmers(gateways));
-            cluster.stopNodes(gateways);
-            deployment.updateManifest(draft -> gateways.forEach(node -> draft.suspendedNodes.add(node.getName())));
-            gateways.forEach(node -> NodeFiles.revokeCertificate(deployment, node.getName()));
-            publishAndWait(gateways);
-            confirmations.waitUntilRemovable(gateways);
+        ProvisioningLock.runWithLock(deployment, () -> {
+            if (!pendingChanges.isStarted(Action.REMOVE_GATEWAY, gateways)
+                    || !Collections.disjoint(gateways, Node.listGateways(deployment))) {
+                excludeGateways(gateways);
+            }
             deployment.updateManifest(draft -> gateways.forEach(node -> {
-                draft.suspendedNodes.remove(node.getName());
-                draft.removedGatewayIds.add(node.id());
+                if (draft.suspendedNodes.remove(node.getName())) {
+                    draft.removedGatewayIds.add(node.id());
+                }
             }));
-            gateways.stream()
-                    .map(node -> Bundle.getFile(deployment, node))
-                    .filter(Files::exists)
-                    .forEach(DurableFiles::deleteFile);
+            Bundle.deleteBundles(deployment, gateways);
             publishFiles("Install the bundles once more on every host");
-            return gateways;
+            pendingChanges.recordEnd(gateways);
         });
+    }
+
+    private void excludeGateways(List<Node> gateways) {
+        checkRemovable(gateways);
+        confirmations.checkRunning(confirmations.listConfirmers(gateways));
+        pendingChanges.recordRemovalStart(Action.REMOVE_GATEWAY, gateways);
+        cluster.stopNodes(gateways);
+        deployment.updateManifest(draft -> gateways.forEach(node -> draft.suspendedNodes.add(node.getName())));
+        gateways.forEach(node -> NodeFiles.revokeCertificate(deployment, node.getName()));
+        publishAndWait(gateways);
+        confirmations.waitUntilRemovable(gateways);
     }
 
     private void checkRemovable(List<Node> gateways) {
@@ -107,7 +113,7 @@ public final class ServerChanges {
 
     /** Gives each server its host and a new TLS key. It stops and starts those whose keys are in this directory. */
     public void moveNodes(Map<Node, String> hostsByNode, Provisioner provisioner) {
-        ProvisioningLock.callWithLock(deployment, () -> {
+        ProvisioningLock.runWithLock(deployment, () -> {
             List<Node> nodes = List.copyOf(hostsByNode.keySet());
             checkListed(nodes, cluster.listNodes(), "server");
             var moves = new NodeMoves(cluster, hostsByNode, provisioner);
@@ -115,11 +121,10 @@ public final class ServerChanges {
             checkSiteLoss(hostsByNode);
             confirmations.checkRunning(confirmations.listConfirmers(nodes));
             layoutCheck.checkStop(nodes);
+            pendingChanges.recordStart(Action.MOVE_NODE, hostsByNode);
             cluster.stopNodes(nodes);
             moves.recordMoves(siteChange);
-            publishAndWait(nodes);
-            resumeNodes(nodes);
-            return nodes;
+            confirmAndResume(nodes);
         });
     }
 
@@ -140,15 +145,17 @@ public final class ServerChanges {
         confirmations.waitForManifest(confirmations.listConfirmers(changedNodes));
     }
 
-    private void resumeNodes(List<Node> nodes) {
+    private void confirmAndResume(List<Node> nodes) {
+        publishAndWait(nodes);
         deployment.updateManifest(draft -> nodes.forEach(node -> draft.suspendedNodes.remove(node.getName())));
         publishFiles(
                 "Install the bundles of " + nodes.stream().map(Node::getName).collect(Collectors.joining(", "))
-                        + " once more, and start those servers");
+                        + " once more, and start those servers; then install the others' too");
         List<Node> localNodes =
                 cluster.listLocalNodes().stream().filter(nodes::contains).toList();
         localNodes.forEach(cluster::startNode);
         cluster.waitUntilReady(localNodes);
+        pendingChanges.recordEnd(nodes);
     }
 
     private void publishFiles(String instruction) {

@@ -9,7 +9,6 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.doctor.DoctorCommand;
@@ -138,7 +137,6 @@ class LayoutCheckTest {
 
     /** The last bundle of a move goes only to the moved server's host, so this host's manifest still suspends that server. */
     @Test
-    @ExpectedFailure(bug = "r6-ops2-03-finished-move-blocks-restarts", message = "the restart check after the move")
     void restartIsAllowedAfterAnotherServerHasMoved() throws IOException {
         Deployment deployment = createDeployment("");
         startServers(Node.listRegistryServers(deployment));
@@ -152,7 +150,6 @@ class LayoutCheckTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k53-unauthenticated-confirmations", message = "the archives after the removal")
     void archiveRemovalNeedsAnAuthenticatedReport() throws IOException {
         createDeployment(" --archives 127.0.0.1,127.0.0.2");
         assertRefused(new RemoveArchiveCommand(), "archive-0", "no other running archive");
@@ -166,9 +163,6 @@ class LayoutCheckTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-operations-03-repeated-add-gateway-adds-two",
-            message = "the gateways after the repetition")
     void repetitionOfAnInterruptedAdditionAddsOneGateway() throws IOException {
         startServers(new LocalCluster(createDeployment(""), true).listNodes());
         Consumer<ServerChanges> addition =

@@ -19,7 +19,6 @@ import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -537,7 +536,6 @@ class BundleTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-operations-06-outdated-bundle-reverts-settings", message = "the host's settings")
     void outdatedBundleUndoesNoChangeOfTheSettings() throws IOException {
         Files.writeString(administrator.getSettingsFile(), "[log]\npreallocated_bytes = 0\nmax_bytes = 1073741824\n");
         Bundle outdated = readBundle("gateway-0");
@@ -553,7 +551,17 @@ class BundleTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ops-07-rebuilt-administrator-loses-move", message = "the refusal at the moved host")
+    void deletionOfTheSettingsReachesTheHosts() throws IOException {
+        Files.writeString(administrator.getSettingsFile(), "[log]\npreallocated_bytes = 0\n");
+        installBundle("gateway-0");
+
+        Files.delete(administrator.getSettingsFile());
+        installBundle("gateway-0");
+
+        assertThat(loadHost("gateway-0").getSettingsFile()).isEmptyFile();
+    }
+
+    @Test
     void rebuiltAdministratorDirectoryKeepsTheEndOfAMove() {
         administrator.updateManifest(draft -> draft.suspendedNodes.add("operator-1-2"));
         installBundle("gateway-0");
@@ -570,7 +578,6 @@ class BundleTest {
 
     /** The refusal tells the administrator to generate the keys again, so the test does that too. */
     @Test
-    @ExpectedFailure(bug = "r6-ops2-03-finished-move-blocks-restarts", message = "the refusal of the corrected move")
     void mistypedAddressOfAMoveCanBeCorrected() {
         generateKeys("new-host", "gateway-0");
         NodeMoves mistyped = createGatewayMove("127.0.0.99");

@@ -12,12 +12,12 @@ import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.ManifestReloader;
 import com.lucerna.exchange.config.TomlFiles;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.transport.PemCertificate;
+import com.lucerna.exchange.transport.certificate.CertificateCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +25,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +67,9 @@ class ManifestTest {
                 .hasMessageContaining("lacks a valid signature");
         assertThat(reloader.reloadManifest()).isEqualTo(expected);
         Files.writeString(file, olderText);
+        // A backup of the administrator's directory has the older copy too, so the next change forks.
+        Files.writeString(
+                deployment.getKeyDirectory(Deployment.ADMINISTRATOR_NAME).resolve(ManifestFile.FILE_NAME), olderText);
         assertThat(reloader.reloadManifest()).isEqualTo(expected);
         assertThat(deployment
                         .updateManifest(draft -> draft.suspendedNodes.add("gateway-3"))
@@ -164,7 +168,6 @@ class ManifestTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-reports-05-edited-shard-count-ignored", message = "the edit is applied or refused")
     void editedShardCountIsAppliedOrRefused() throws IOException {
         Path exchangeFile = deployment.directory().resolve("lucerna.toml");
         String text = Files.readString(exchangeFile);
@@ -181,6 +184,26 @@ class ManifestTest {
                                 == 3)
                 .as("the edit is applied or refused")
                 .isTrue();
+    }
+
+    @Test
+    void serverRefusesAnEditOfItsOwnEntry() throws IOException {
+        DeploymentBuilder.addArchive(deployment, "127.0.0.7");
+        for (String fileName : List.of("lucerna.toml", "archive-0.toml")) {
+            Path exportedFile = deployment.directory().resolve(fileName);
+            Files.writeString(
+                    exportedFile,
+                    Files.readString(exportedFile)
+                            .replaceFirst("shard_count = 1", "shard_count = 3")
+                            .replace("127.0.0.7", "127.0.0.8"));
+        }
+        Deployment edited = Deployment.load(deployment.directory());
+        Consumer<Node> check = node -> CertificateCheck.checkCertificate(edited, node.getName(), node.getIdentity());
+
+        assertThatThrownBy(() -> check.accept(Node.ofGateway(0))).hasMessageContaining("lucerna.toml] differ");
+        assertThatThrownBy(() -> check.accept(Node.ofArchive(0))).hasMessageContaining("archive-0.toml] differ");
+        check.accept(Node.ofGateway(1));
+        check.accept(OPERATOR);
     }
 
     private void moveOperator(String host) {
