@@ -1,6 +1,6 @@
 # With a retention, an empty list is an error although nothing has expired
 
-State: open. The reported case is fixed.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -10,8 +10,8 @@ State: open. The reported case is fixed.
 
 **Fix.** The index stores the time of the log's first entry, and the gap appears only once that has expired. It is marked, and a web list without a start covers the retention without an error.
 
-**Cost.** Eight bytes in the index's progress row, which earlier releases ignore. An index of an earlier release lacks the time, and reports the gap until it is rebuilt. Candles keep the gap, because one can start before the first entry.
+**Cost.** Eight bytes in the index's progress row, which earlier releases ignore. An index of an earlier release takes the time from the archived log. A candle starts before the first entry, so its gap appears up to one interval earlier.
 
 **Test.** `ScriptedHistoryTest.reportsNoGapBeforeTheFirstEntryHasExpired` and `HistoryCallTest.reportsExpiredRowsOnlyToACallThatAsksForTheirPeriod`.
-`StatementSecretBackupTest.statementNamesTheGapThatHidesItsOpeningCash` got its gap from this bug, and now removes the time from the index first.
-`ScriptedHistoryTest.reportsNoGapInCandlesBeforeTheFirstEntryHasExpired` is an expected failure for the candles.
+`StatementSecretBackupTest.statementNamesTheGapThatHidesItsOpeningCash` got its gap from this bug, and now backdates the time in the index first.
+`ScriptedHistoryTest` also has the cases of candles and of an earlier index.

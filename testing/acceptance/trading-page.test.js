@@ -391,6 +391,14 @@ describe("a second user", () => {
     await waitForText(page, "#transfers", /DEPOSIT 1000\.50/);
   });
 
+  test("shows the transfers and the income while the fills cannot be read", async () => {
+    await page.route(/userTrades/, (route) => route.fulfill({ status: 400, json: { code: -1127, msg: "A gap." } }));
+    await page.reload();
+    await waitForText(page, "#transfers", /DEPOSIT 1000\.50/);
+    await waitForText(page, "#income-note", /older ones are not shown/);
+    await page.unroute(/userTrades/);
+  });
+
   test("leaves most of a phone's screen free of errors", async () => {
     await page.setViewportSize({ width: 360, height: 640 });
     for (let index = 0; index < 6; index++) await submitForm("withdraw", { amount: "1,000" });

@@ -220,8 +220,12 @@ public final class AsyncSession {
      * and a subscription can share a market.
      *
      * @param onFailure runs once if the updates end because the market is unknown, or this session or its market data session has failed
+     * @throws ExchangeException if this session has failed or is closed already
      */
     public Subscription watchBook(int marketId, Consumer<OrderBookReplica> onUpdate, Runnable onFailure) {
+        if (session.isClosed()) {
+            throw createRefusal(Refusal.NOT_CONNECTED, 0);
+        }
         BookSynchronizer book = books.get(marketId);
         if (book == null) {
             book = new BookSynchronizer(this, group, marketId, () -> books.remove(marketId));

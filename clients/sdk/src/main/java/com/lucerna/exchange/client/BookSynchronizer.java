@@ -138,9 +138,18 @@ final class BookSynchronizer implements StreamListener {
                     if (failure instanceof ExchangeException.Refused) {
                         retryPage(readingAttempt, cursor);
                     } else if (failure instanceof ExchangeException.QueryRejected && readingAttempt == attempt) {
-                        session.getSession().streams.consumers.onSubscription(FeedKind.MARKET, marketId, false);
+                        rejectBook();
                     }
                 });
+    }
+
+    /** A gateway accepts a subscription to a market that is not listed yet, so the other consumers keep that. */
+    private void rejectBook() {
+        if (isSubscribed()) {
+            failBook();
+        } else {
+            session.getSession().streams.consumers.onSubscription(FeedKind.MARKET, marketId, false);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -2,6 +2,7 @@ package com.lucerna.exchange.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.client.history.AccountEvent;
@@ -13,8 +14,10 @@ import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
 import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
@@ -166,6 +169,37 @@ final class StreamConsumersTest {
         });
 
         assertThat(sequences).containsExactly(5L, 5L);
+    }
+
+    @Test
+    void refusesToWatchABookOnceTheSessionHasFailed() {
+        List<Throwable> errors = new ArrayList<>();
+        fixture.session.watchBook(
+                1, _ -> {}, () -> errors.add(catchThrowable(() -> fixture.session.watchBook(1, _ -> {}))));
+
+        session.connect();
+        fixture.answerLogin(LoginStatus.UNKNOWN_KEY);
+
+        assertThat(errors).singleElement().isInstanceOf(ExchangeException.Refused.class);
+    }
+
+    @Test
+    void keepsASubscriptionWhenTheBookOfItsUnlistedMarketFails() {
+        session.subscribe(FeedKind.MARKET, 9, 0);
+        ScriptedLink marketLink = fixture.answerLogin(LoginStatus.ACCEPTED);
+        marketLink.deliver(
+                new SubscriptionReplyEncoder(),
+                reply -> reply.feed(FeedKind.MARKET)
+                        .marketId(9)
+                        .status(SubscriptionStatus.ACTIVE)
+                        .nextSequence(1));
+        fixture.advanceTime(1);
+        fixture.session.watchBook(9, _ -> {}, () -> fixture.notifications.add("book failed"));
+
+        answerRead(writer.begin(new QueryErrorEncoder()).code(ResultCode.UNKNOWN_MARKET));
+
+        assertThat(fixture.notifications).containsExactly("accepted", "book failed");
+        assertThat(session.isSubscribed(FeedKind.MARKET, 9)).isTrue();
     }
 
     @Test

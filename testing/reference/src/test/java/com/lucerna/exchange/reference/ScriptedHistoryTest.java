@@ -3,12 +3,16 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.archive.index.IndexStore;
+import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowBatch;
+import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.LedgerEntry;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
@@ -23,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -177,7 +182,6 @@ final class ScriptedHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ledger-08-retention-makes-empty-lists-errors", message = "gaps of the candles")
     void reportsNoGapInCandlesBeforeTheFirstEntryHasExpired() throws IOException {
         try (var history =
                 new ArchivedHistory(directory, RulesVersion.CURRENT, ScriptedHistoryTest::executeTakerFill)) {
@@ -191,6 +195,26 @@ final class ScriptedHistoryTest {
             assertThat(history.readPage(0, query).gaps())
                     .as("gaps of the candles")
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void reportsNoGapBeforeTheFirstEntryHasExpiredInAnIndexOfAnEarlierRelease() throws IOException {
+        try (var history =
+                new ArchivedHistory(directory, RulesVersion.CURRENT, ScriptedHistoryTest::executeTakerFill)) {
+            history.archiveEntries(0, history.getEntryCount() - 1);
+            Row progress;
+            try (IndexView view = history.store.openView()) {
+                progress = view.findRow(new RowKey(Table.PROGRESS, 0, 0, 0, 0)).orElseThrow();
+            }
+            history.store.writeRows(new RowBatch(List.of(new Row(
+                    progress.key(), progress.number(), new UnsafeBuffer(progress.bytes(), 0, 7 * Long.BYTES)))));
+            history.expiryTimeMs = history.getTimeMs(1) - 1;
+
+            history.restartIndexer();
+            history.archiveEntries(history.getEntryCount() - 1, history.getEntryCount());
+
+            assertThat(history.readPage(TRADER, HistoryQuery.FILLS).gaps()).isEmpty();
         }
     }
 

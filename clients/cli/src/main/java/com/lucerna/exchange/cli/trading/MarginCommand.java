@@ -7,6 +7,7 @@ import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import java.math.BigDecimal;
 import picocli.CommandLine.Command;
@@ -91,7 +92,9 @@ public final class MarginCommand implements Subcommand {
             CommandResult result = client.execute(new Commands()
                     .adjustMargin(readMarketId(client), sign * Decimals.toCashUnits(amount), clientTransferId));
             return reportResult(
-                    result, "isolated_cash=" + toCashAmount(result.value()).toPlainString());
+                    result,
+                    "isolated_cash=" + toCashAmount(result.value()).toPlainString()
+                            + (result.retryFlag() == Flag.YES ? " had executed already" : ""));
         }
     }
 

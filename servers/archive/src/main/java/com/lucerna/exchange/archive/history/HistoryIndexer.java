@@ -358,7 +358,8 @@ public final class HistoryIndexer implements Agent {
             return false;
         }
         current.hasUnfinishedGap = !isAfterGap && unfinishedGap.isPresent();
-        current.writer = new HistoryWriter(store, progress, current.accounts, expiryTimeSupplier);
+        current.writer =
+                new HistoryWriter(store, progress.completeFirstTime(log), current.accounts, expiryTimeSupplier);
         if (isAfterGap) {
             current.writer.writeGap(state, hashPrefix, current.accounts);
         } else {

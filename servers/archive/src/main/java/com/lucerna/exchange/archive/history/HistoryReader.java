@@ -60,8 +60,10 @@ public final class HistoryReader {
         IndexProgress progress = IndexProgress.readProgress(view);
         long cutoffMs = Math.max(minExpiryTimeMs, progress.expiryTimeMs());
         // A candle can start before the log's first entry.
-        boolean hasAllRows = cutoffMs <= progress.firstTimeMs() && filter.kind() != HistoryKind.CANDLES;
-        retentionStartMs = hasAllRows ? 0 : cutoffMs;
+        long firstRowTimeMs = filter.kind() == HistoryKind.CANDLES
+                ? Candle.computeStartTimeMs(progress.firstTimeMs(), filter.getMinutes())
+                : progress.firstTimeMs();
+        retentionStartMs = cutoffMs <= firstRowTimeMs ? 0 : cutoffMs;
         expiryTimeMs = Math.max(retentionStartMs, filter.isForSamples() ? progress.samplesFromMs() : 0);
         fromTimeMs = filter.fromTimeMs();
     }

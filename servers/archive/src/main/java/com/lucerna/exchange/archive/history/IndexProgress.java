@@ -4,6 +4,8 @@ import com.lucerna.exchange.archive.index.IndexView;
 import com.lucerna.exchange.archive.index.Row;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.LogRange;
 import com.lucerna.exchange.checkpoint.CanonicalReader;
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.config.UserInputException;
@@ -17,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param lastOrderTimeMs the time at which {@code lastOrderId} was placed
  * @param expiryTimeMs the latest time up to which any retention setting has allowed the deletion of rows
  * @param samplesFromMs the time from which the index has price samples. Earlier releases store neither those nor this field.
- * @param firstTimeMs the time of the log's first entry, or 0 if the index starts with a gap or an earlier release has written it
+ * @param firstTimeMs the time of the log's first entry, or 0 if the archive does not know it
  */
 record IndexProgress(
         long position,
@@ -59,6 +61,25 @@ record IndexProgress(
                 reader.readLong(),
                 bytes.length > RELEASED_BYTES ? reader.readLong() : timeMs + 1,
                 bytes.length > RELEASED_BYTES + Long.BYTES ? reader.readLong() : 0);
+    }
+
+    /** Takes an unknown {@link #firstTimeMs} from {@code log}, if that still has the first entry. */
+    IndexProgress completeFirstTime(ArchivedLog log) {
+        long logTimeMs = log.listRanges().stream()
+                .filter(range -> range.firstPosition() == 1)
+                .mapToLong(LogRange::firstTimeMs)
+                .findFirst()
+                .orElse(0);
+        return new IndexProgress(
+                position,
+                timeMs,
+                hashPrefix,
+                nextOrdinal,
+                lastOrderId,
+                lastOrderTimeMs,
+                expiryTimeMs,
+                samplesFromMs,
+                firstTimeMs == 0 ? logTimeMs : firstTimeMs);
     }
 
     Row encodeRow() {

@@ -28,6 +28,7 @@ public final class ApiException extends RuntimeException {
     public static final int UNKNOWN_ORDER = -2011;
     public static final int NO_SUCH_ORDER = -2013;
     public static final int BAD_API_KEY = -2015;
+    public static final int WOULD_TRIGGER = -2021;
     public static final int TOO_MANY_ORDERS = -2025;
     public static final int BAD_LEVERAGE = -4028;
     public static final int INSUFFICIENT_CROSS_BALANCE = -4050;
@@ -60,7 +61,7 @@ public final class ApiException extends RuntimeException {
             Map.entry(REFUSED, -1001),
             Map.entry(-2018, INSUFFICIENT_CROSS_BALANCE),
             Map.entry(-2019, INSUFFICIENT_CROSS_BALANCE),
-            Map.entry(-2021, -4142),
+            Map.entry(WOULD_TRIGGER, -4142),
             Map.entry(-2022, -2010),
             Map.entry(-2023, -1001),
             Map.entry(TOO_MANY_ORDERS, -1004),
@@ -121,7 +122,7 @@ public final class ApiException extends RuntimeException {
             case MALFORMED, INVALID_EXPIRY -> BAD_PARAMETER;
             case ORDER_NOT_OPEN -> UNKNOWN_ORDER;
             case INSUFFICIENT_MARGIN -> -2019;
-            case INVALID_TRIGGER -> -2021;
+            case INVALID_TRIGGER -> WOULD_TRIGGER;
             case REDUCE_ONLY_WOULD_INCREASE -> -2022;
             case IN_LIQUIDATION -> -2023;
             case LIMIT_EXCEEDED -> TOO_MANY_ORDERS;

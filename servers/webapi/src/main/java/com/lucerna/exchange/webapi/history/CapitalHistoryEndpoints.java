@@ -65,6 +65,7 @@ public record CapitalHistoryEndpoints(RegistryCalls registry, String quoteAsset)
         return account.limitLists(() -> account.session.readAccount().thenCompose(state -> {
             HistoryWindow<LedgerEntry> window =
                     createWindow(account, entry -> entry.sequence() <= state.sequence(), readCount);
+            window.setGapAdvice("choose a later startTime, and for earlier withdrawals use income.");
             return readEntries(
                             window,
                             LedgerKind.WITHDRAWAL,

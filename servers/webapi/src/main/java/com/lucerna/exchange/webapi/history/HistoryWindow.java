@@ -49,6 +49,7 @@ public final class HistoryWindow<T> {
     private final NavigableSet<HistoryPage.Gap> gaps = new TreeSet<>(GAP_ORDER);
 
     private String overflowMessage = "The period holds too many other rows; narrow it with startTime and endTime.";
+    private String gapAdvice = "choose a startTime and an endTime outside of that.";
     private int remainingSkipCount;
     private int retryCount;
     private long completeFromMs;
@@ -316,9 +317,13 @@ public final class HistoryWindow<T> {
                 && gaps.getLast().toTimeMs() < call.getLong("endTime", Long.MAX_VALUE);
     }
 
-    private static ApiException createGapError(HistoryPage.Gap gap) {
-        return new ApiException(
-                ApiException.BAD_PERIOD, describeGap(gap) + "; choose a startTime and an endTime outside of that.");
+    /** Sets the text that follows the gap's period in an error. */
+    void setGapAdvice(String advice) {
+        gapAdvice = advice;
+    }
+
+    private ApiException createGapError(HistoryPage.Gap gap) {
+        return new ApiException(ApiException.BAD_PERIOD, describeGap(gap) + "; " + gapAdvice);
     }
 
     private static String describeGap(HistoryPage.Gap gap) {

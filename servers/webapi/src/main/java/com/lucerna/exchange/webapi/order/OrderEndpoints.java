@@ -91,8 +91,19 @@ public final class OrderEndpoints {
                     .thenCompose(isSupported -> isSupported
                             ? amendMatchingOrder(account, ticket, orderId, clientOrderId, terms)
                             : amendAfterRead(account, ticket, orderId, clientOrderId, terms))
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateAmendError(failure)))
                     .thenCompose(amend -> describeAmend(account, amend, terms));
         });
+    }
+
+    /** Clients read the code of {@code INVALID_TRIGGER} as "the stop would fire at once". */
+    private static ApiException translateAmendError(Throwable failure) {
+        ApiException error = ApiException.fromFailure(failure);
+        return error.getCode() == ApiException.WOULD_TRIGGER
+                ? new ApiException(
+                        ApiException.BAD_PARAMETER,
+                        "A stop cannot be amended before it fires; cancel it and place another.")
+                : error;
     }
 
     /** Each item is an amend of its own, with its own reply or error. */

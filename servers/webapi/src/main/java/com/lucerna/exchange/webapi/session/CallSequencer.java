@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,9 +22,21 @@ public final class CallSequencer {
 
     private final StepQueue submissions = new StepQueue();
     private final StepQueue results = new StepQueue();
+    private final LongSupplier progressClock;
     private CompletableFuture<Boolean> nextCallAdded = new CompletableFuture<>();
 
     private long commandCount;
+
+    /** When an ordered read last completed. Each timeout counts from then, so a long pipeline that advances refuses nothing. */
+    private long lastProgressNs = System.nanoTime();
+
+    public CallSequencer() {
+        progressClock = () -> lastProgressNs;
+    }
+
+    private CallSequencer(LongSupplier progressClock) {
+        this.progressClock = progressClock;
+    }
 
     /** Adds a call that may submit commands. See {@link #addCall}. */
     public Ticket addCommand(CallTimeouts timeouts) {
@@ -40,12 +54,15 @@ public final class CallSequencer {
             CallTimeouts timeouts, Executor sessionThread, Function<Ticket, CompletableFuture<T>> reader) {
         Ticket ticket = addCall(timeouts);
         ticket.result.markDone();
-        timeouts.group().scheduleTask(MAX_READ_HOLD_MS, ticket::release);
+        ticket.scheduleTimeout(MAX_READ_HOLD_MS, ticket::release);
         long earlierCommandCount = commandCount;
         CompletableFuture<T> read = reader.apply(ticket);
         return read.handleAsync(
                         (_, _) -> {
                             boolean isOvertaken = ticket.submission.isDone && commandCount != earlierCommandCount;
+                            if (!ticket.submission.isDone) {
+                                lastProgressNs = System.nanoTime();
+                            }
                             ticket.release();
                             return isOvertaken;
                         },
@@ -62,7 +79,7 @@ public final class CallSequencer {
     public Ticket addCall(CallTimeouts timeouts) {
         CompletableFuture<Boolean> callAdded = nextCallAdded;
         nextCallAdded = new CompletableFuture<>();
-        var ticket = new Ticket(timeouts, submissions.addStep(), results.addStep(), nextCallAdded);
+        var ticket = new Ticket(timeouts, progressClock, submissions.addStep(), results.addStep(), nextCallAdded);
         callAdded.complete(true);
         return ticket;
     }
@@ -70,6 +87,7 @@ public final class CallSequencer {
     /** One call's position in the order. A wait that times out refuses the call, which has had no effect then. */
     public static final class Ticket {
         private final CallTimeouts timeouts;
+        private final LongSupplier progressClock;
         private final StepQueue.Step submission;
         private final StepQueue.Step result;
         private final CompletableFuture<Boolean> nextCallAdded;
@@ -77,11 +95,13 @@ public final class CallSequencer {
 
         private Ticket(
                 CallTimeouts timeouts,
+                LongSupplier progressClock,
                 StepQueue.Step submission,
                 StepQueue.Step result,
                 CompletableFuture<Boolean> nextCallAdded) {
             this.nextCallAdded = nextCallAdded;
             this.timeouts = timeouts;
+            this.progressClock = progressClock;
             this.submission = submission;
             this.result = result;
         }
@@ -107,7 +127,7 @@ public final class CallSequencer {
 
         /** Runs the steps of one call as calls of their own, in order. Later calls submit once the last step has. */
         public <T> List<CompletableFuture<T>> runSteps(List<Function<Ticket, CompletableFuture<T>>> steps) {
-            var sequencer = new CallSequencer();
+            var sequencer = new CallSequencer(progressClock);
             Ticket earlierCalls = sequencer.addCall(timeouts);
             var _ = submission.predecessorsDone.thenRun(earlierCalls.submission::markDone);
             var _ = result.predecessorsDone.thenRun(earlierCalls.result::markDone);
@@ -125,7 +145,7 @@ public final class CallSequencer {
         }
 
         public CompletableFuture<Boolean> waitForEarlierSubmissions() {
-            return timeouts.limitWait(submission.predecessorsDone);
+            return limitWait(submission.predecessorsDone);
         }
 
         /**
@@ -146,7 +166,28 @@ public final class CallSequencer {
         }
 
         public CompletableFuture<Boolean> waitForEarlierResults() {
-            return timeouts.limitWait(result.predecessorsDone);
+            return limitWait(result.predecessorsDone);
+        }
+
+        private CompletableFuture<Boolean> limitWait(CompletableFuture<Boolean> future) {
+            return CallTimeouts.limitWait(future, this::scheduleTimeout);
+        }
+
+        /** Runs {@code task} after {@code timeoutMs} in which no ordered read has completed. It is not postponed once the call has submitted. */
+        private void scheduleTimeout(long timeoutMs, Runnable task) {
+            scheduleTimeout(timeoutMs, timeoutMs, task);
+        }
+
+        private void scheduleTimeout(long delayMs, long timeoutMs, Runnable task) {
+            timeouts.group().scheduleTask(delayMs, () -> {
+                long remainingMs =
+                        timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - progressClock.getAsLong());
+                if (remainingMs <= 0 || submission.isDone) {
+                    task.run();
+                } else {
+                    scheduleTimeout(remainingMs, timeoutMs, task);
+                }
+            });
         }
 
         /** Declares that the call submits nothing more, and awaits the result of no command. A repeat has no effect. */

@@ -144,13 +144,17 @@ async function loadCashChanges(id, filter) {
   );
 }
 
-async function loadHistory() {
+async function loadFills() {
   const symbol = getSymbol();
   const fills = await callSigned("GET /fapi/v1/userTrades", { symbol, limit: HISTORY_LENGTH + 1 });
   if (symbol === getSymbol()) renderFills(fills);
-  await loadCashChanges("transfers", { incomeType: "TRANSFER" });
-  await loadCashChanges("income", {});
 }
+
+/** A table that cannot be loaded fails the result, but not the other tables. */
+const loadHistory = () =>
+  loadFills()
+    .finally(() => loadCashChanges("transfers", { incomeType: "TRANSFER" }))
+    .finally(() => loadCashChanges("income", {}));
 
 /** A disabled field is not sent. */
 function showOrderFields() {

@@ -445,6 +445,28 @@ class CallEffectTest {
         }
     }
 
+    /** Each pair takes 50 ms, so the last call waits for longer than any timeout. */
+    @Test
+    void answersALongPipelineThatAlternatesReadsAndCommands() throws IOException {
+        fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
+
+        for (int index = 0; index < 25; index++) {
+            connection.sendRequests(
+                    fixture.signRequest("POST", "v1/order", ORDER + "a" + index),
+                    fixture.signRequest("GET", "v1/openOrder", "symbol=M1&origClientOrderId=a" + index));
+        }
+
+        assertThat(connection.readStatuses(50)).containsOnly(200);
+    }
+
+    @Test
+    void rejectsTheAmendOfAnUntriggeredStopAsABadParameter() throws IOException {
+        orders.addOrder(1, "stop", 5, 9);
+        orders.rejectsAmendOfStop = true;
+
+        assertThat(sendCall("PUT", "v1/order", AMEND + "stop").getCode()).isEqualTo(ApiException.BAD_PARAMETER);
+    }
+
     @Test
     void refusesASlowReadInsteadOfTheCancelBehindIt() throws IOException {
         orders.addOrder(1, "a", 5, 0);

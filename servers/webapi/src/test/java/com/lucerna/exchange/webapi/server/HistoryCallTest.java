@@ -288,6 +288,18 @@ class HistoryCallTest {
                 .isEqualTo(expectedCode);
     }
 
+    @Test
+    void namesAnotherCallForTheWithdrawalsBeforeAGap() throws IOException {
+        setArchive(
+                _ -> new Selection(List.of(10L, 30L), List.of(new HistoryPage.Gap(15, 25)), Integer.MAX_VALUE),
+                (rowId, writer) -> encodeFee(0, rowId, writer));
+
+        String request = fixture.signRequest("GET", "v1/capital/withdraw/history", "endTime=12");
+
+        assertThat(connection.call(request.replace("/fapi/", "/sapi/")).body().toString())
+                .contains("use income");
+    }
+
     /** A retention is a gap from time 0. The withdrawals after it have the times 30 and 40. */
     @ParameterizedTest
     @CsvSource({

@@ -61,6 +61,7 @@ final class ScriptedOrders {
     final Set<Long> cancelCallIds = ConcurrentHashMap.newKeySet();
 
     volatile long logTimeMs;
+    volatile boolean rejectsAmendOfStop;
     volatile int rulesVersion = 4;
     volatile boolean hasTradeScope = true;
     volatile Runnable queryListener = () -> {};
@@ -206,6 +207,10 @@ final class ScriptedOrders {
         Optional<Order> open = findOrder(orderId, clientOrderId).filter(order -> order.status != OrderStatus.CANCELLED);
         if (open.isEmpty()) {
             result.code(ResultCode.ORDER_NOT_OPEN);
+            return;
+        }
+        if (rejectsAmendOfStop && verb.equals("amend") && open.get().status == OrderStatus.UNTRIGGERED) {
+            result.code(ResultCode.INVALID_TRIGGER);
             return;
         }
         effects.add(verb + " " + open.get().clientOrderId);

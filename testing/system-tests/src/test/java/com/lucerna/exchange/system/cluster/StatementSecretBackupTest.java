@@ -11,6 +11,7 @@ import com.lucerna.exchange.archive.index.Row;
 import com.lucerna.exchange.archive.index.RowBatch;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
+import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
@@ -92,7 +93,7 @@ final class StatementSecretBackupTest {
                 "the archive answers",
                 TestExchange.TIMEOUT,
                 () -> runCommand("statement", "--account", accountId).exitCode() == 0);
-        removeFirstTime();
+        backdateFirstTime();
         restartArchive(settings + "\n[archive]\nretention_days = 1\n");
         Instant now = Instant.now();
         try {
@@ -121,8 +122,8 @@ final class StatementSecretBackupTest {
         }
     }
 
-    /** Stops the archive, and gives its index the progress row of 9953d830, which cannot tell that nothing has expired. */
-    private static void removeFirstTime() throws IOException {
+    /** Stops the archive, and gives its index a first entry of 1970, which any retention has expired. */
+    private static void backdateFirstTime() throws IOException {
         var archive = ArchiveDirectory.locateArchive(exchange.getDeployment(), 0);
         var checkpoints = new IndexCheckpoints(archive.getIndexCheckpointDirectory(), RulesVersion.CURRENT);
         // The index has no write-ahead log. Its first checkpoint follows its first flush.
@@ -136,8 +137,10 @@ final class StatementSecretBackupTest {
             try (IndexView view = store.openView()) {
                 progress = view.findRow(new RowKey(Table.PROGRESS, 0, 0, 0, 0)).orElseThrow();
             }
-            store.writeRows(new RowBatch(List.of(new Row(
-                    progress.key(), progress.number(), new UnsafeBuffer(progress.bytes(), 0, 8 * Long.BYTES)))));
+            var bytes = new UnsafeBuffer(new byte[9 * Long.BYTES]);
+            bytes.putBytes(0, progress.bytes(), 0, 8 * Long.BYTES);
+            bytes.putBytes(8 * Long.BYTES, new CanonicalWriter().writeLong(1).toBytes());
+            store.writeRows(new RowBatch(List.of(new Row(progress.key(), progress.number(), bytes))));
             store.flushRows();
         }
     }
