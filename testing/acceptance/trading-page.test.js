@@ -399,6 +399,14 @@ describe("a second user", () => {
     await page.unroute(/userTrades/);
   });
 
+  test("says that a list ends at a gap in the archive", async () => {
+    const row = { time: Date.now(), info: "WITHDRAWAL", symbol: "", income: "-3", completeFromTime: Date.now() };
+    await page.route(/incomeType=TRANSFER/, (route) => route.fulfill({ json: [row] }));
+    await page.reload();
+    await waitForText(page, "#transfers-note", /history before that is incomplete/);
+    await page.unroute(/incomeType=TRANSFER/);
+  });
+
   test("leaves most of a phone's screen free of errors", async () => {
     await page.setViewportSize({ width: 360, height: 640 });
     for (let index = 0; index < 6; index++) await submitForm("withdraw", { amount: "1,000" });

@@ -186,8 +186,8 @@ final class StreamConsumersTest {
     @Test
     void keepsASubscriptionWhenTheBookOfItsUnlistedMarketFails() {
         session.subscribe(FeedKind.MARKET, 9, 0);
-        ScriptedLink marketLink = fixture.answerLogin(LoginStatus.ACCEPTED);
-        marketLink.deliver(
+        link = fixture.answerLogin(LoginStatus.ACCEPTED);
+        link.deliver(
                 new SubscriptionReplyEncoder(),
                 reply -> reply.feed(FeedKind.MARKET)
                         .marketId(9)

@@ -101,47 +101,43 @@ async function loadAccount() {
 }
 
 /**
- * Shows the latest `rows`, which are in ascending order, and says so if there are older ones.
- * @param {string} id @param {string[]} headings @param {[string, ...string[]][]} rows
+ * Shows the latest `rows`, which are in ascending order, and says so if there are older ones, or if the archive lacks them.
+ * @param {string} id @param {string[]} headings @param {any[]} rows @param {(row: any) => [string, ...string[]]} formatRow
  */
-function renderHistory(id, headings, rows) {
-  renderTable(id, headings, rows.toReversed().slice(0, HISTORY_LENGTH));
-  getElement(`${id}-note`).textContent =
-    rows.length > HISTORY_LENGTH ? `(the latest ${HISTORY_LENGTH}; older ones are not shown)` : "";
+function renderHistory(id, headings, rows, formatRow) {
+  renderTable(id, headings, rows.toReversed().slice(0, HISTORY_LENGTH).map(formatRow));
+  const completeFromTime = rows[0]?.completeFromTime;
+  getElement(`${id}-note`).textContent = completeFromTime
+    ? `(since ${formatTime(completeFromTime)}; the exchange's history before that is incomplete)`
+    : rows.length > HISTORY_LENGTH
+      ? `(the latest ${HISTORY_LENGTH}; older ones are not shown)`
+      : "";
 }
 
 /** @param {any[]} fills */
 const renderFills = (fills) =>
-  renderHistory(
-    "fills",
-    ["Time", "Market", "Side", "Price", "Quantity", "Cause", "Profit", "Fee"],
-    fills.map((fill) => [
-      fill.side,
-      formatTime(fill.time),
-      fill.symbol,
-      fill.side,
-      fill.price,
-      fill.qty,
-      fill.orderId <= 0 ? "liquidation or deleveraging" : `order ${fill.orderId}`,
-      fill.realizedPnl,
-      fill.commission,
-    ]),
-  );
+  renderHistory("fills", ["Time", "Market", "Side", "Price", "Quantity", "Cause", "Profit", "Fee"], fills, (fill) => [
+    fill.side,
+    formatTime(fill.time),
+    fill.symbol,
+    fill.side,
+    fill.price,
+    fill.qty,
+    fill.orderId <= 0 ? "liquidation or deleveraging" : `order ${fill.orderId}`,
+    fill.realizedPnl,
+    fill.commission,
+  ]);
 
 /** @param {string} id @param {import("./api.js").Parameters} filter */
 async function loadCashChanges(id, filter) {
   const changes = await callSigned("GET /fapi/v1/income", { ...filter, limit: HISTORY_LENGTH + 1 });
-  renderHistory(
-    id,
-    ["Time", "Kind", "Market", "Amount"],
-    changes.map((/** @type {any} */ change) => [
-      "",
-      formatTime(change.time),
-      change.info,
-      change.symbol,
-      change.income,
-    ]),
-  );
+  renderHistory(id, ["Time", "Kind", "Market", "Amount"], changes, (change) => [
+    "",
+    formatTime(change.time),
+    change.info,
+    change.symbol,
+    change.income,
+  ]);
 }
 
 async function loadFills() {
