@@ -7,15 +7,15 @@ import java.util.function.DoubleBinaryOperator;
 public final class AvailabilityChecker {
     /** What a majority logged just before it was lost may still be on its way to the client. */
     private static final double IN_FLIGHT_SECONDS = 1;
-    /** A restarted operator is not up until it has loaded its state. */
-    private static final double RECOVERY_SECONDS = 60;
+    /** A restarted majority is not up until it has loaded its state, which may take this long. */
+    private static final double MAX_RECOVERY_SECONDS = 60;
 
     private static final double MAX_UPGRADE_GAP_MS = 1_000;
     /** At a lower rate a second without an acknowledgment can be chance. */
     private static final int MIN_OFFERED_COUNT = 100;
 
     private final List<Second> seconds;
-    private final List<Interval> faults;
+    private final List<Interval> outages;
     private final ViolationLog violations;
 
     /** The requests scheduled in one second, those of them refused for want of a majority, and the results received. */
@@ -24,10 +24,21 @@ public final class AvailabilityChecker {
     /** A span of the run's time. */
     public record Interval(double startSeconds, double endSeconds) {}
 
-    public AvailabilityChecker(List<Second> seconds, List<Interval> faults, ViolationLog violations) {
+    /** {@code outages} are the intervals in which a majority may have been unavailable. A minority's fault is none. */
+    public AvailabilityChecker(List<Second> seconds, List<Interval> outages, ViolationLog violations) {
         this.seconds = seconds;
-        this.faults = faults;
+        this.outages = outages;
         this.violations = violations;
+    }
+
+    /** The recovery ends with the first whole second that has results and no refusal for want of a majority. */
+    private Interval extendToRecovery(Interval outage) {
+        int index = (int) Math.max(0, Math.ceil(outage.endSeconds));
+        while (index < Math.min(seconds.size(), outage.endSeconds + MAX_RECOVERY_SECONDS)
+                && (seconds.get(index).receivedCount == 0 || seconds.get(index).noMajorityCount > 0)) {
+            index++;
+        }
+        return new Interval(outage.startSeconds, index);
     }
 
     /** Checks that nothing was acknowledged while a majority was down. */
@@ -43,24 +54,24 @@ public final class AvailabilityChecker {
         }
     }
 
-    /** Checks that requests were refused for want of a majority only around a fault. All faults must be known. */
+    /** Checks that requests were refused for want of a majority only in an outage. All faults must be known. */
     public void checkRefusals() {
         for (int index = 0; index < seconds.size(); index++) {
-            if (seconds.get(index).noMajorityCount > 0 && !isNearFault(index)) {
+            if (seconds.get(index).noMajorityCount > 0 && !isInOutage(index)) {
                 violations.report(
                         Promise.P8,
                         "requestCount=" + seconds.get(index).noMajorityCount + " requests of second=" + index
-                                + " were refused with NO_MAJORITY while every operator was up");
+                                + " were refused with NO_MAJORITY while a majority was up");
             }
         }
     }
 
-    /** Checks the gaps of an upgrade away from faults. {@code gapFunction} gives the longest gap between two times, in ms. */
+    /** Checks the gaps of an upgrade outside outages. {@code gapFunction} gives the longest gap between two times, in ms. */
     public void checkUpgrade(Interval upgrade, DoubleBinaryOperator gapFunction) {
         int endIndex = (int) Math.min(seconds.size() - 1, Math.ceil(upgrade.endSeconds));
         int startIndex = Math.max(0, (int) upgrade.startSeconds);
         for (int index = startIndex; index <= endIndex; index++) {
-            if (index == endIndex || isNearFault(index) || seconds.get(index).offeredCount < MIN_OFFERED_COUNT) {
+            if (index == endIndex || isInOutage(index) || seconds.get(index).offeredCount < MIN_OFFERED_COUNT) {
                 double gapMs = index > startIndex ? gapFunction.applyAsDouble(startIndex, index) : 0;
                 if (gapMs > MAX_UPGRADE_GAP_MS) {
                     violations.report(
@@ -72,9 +83,10 @@ public final class AvailabilityChecker {
         }
     }
 
-    private boolean isNearFault(int secondIndex) {
-        return faults.stream()
-                .anyMatch(fault -> secondIndex + 1 + IN_FLIGHT_SECONDS > fault.startSeconds
-                        && secondIndex < fault.endSeconds + RECOVERY_SECONDS);
+    private boolean isInOutage(int secondIndex) {
+        return outages.stream()
+                .map(this::extendToRecovery)
+                .anyMatch(outage ->
+                        secondIndex + 1 + IN_FLIGHT_SECONDS > outage.startSeconds && secondIndex < outage.endSeconds);
     }
 }

@@ -39,6 +39,25 @@ final class AvailabilityCheckerTest {
     }
 
     @Test
+    void excusesARecoveryOnlyUntilServiceResumes() {
+        Collections.fill(seconds.subList(11, 25), REFUSING);
+        checker.checkRefusals();
+        assertThat(violations.getViolations()).isEmpty();
+
+        seconds.set(26, REFUSING);
+        checker.checkRefusals();
+        assertThat(violations.getViolations()).extracting(Violation::promise).containsExactly(Promise.P8);
+    }
+
+    @Test
+    void reportsARecoveryOfOverAMinute() {
+        Collections.fill(seconds.subList(11, 77), REFUSING);
+        checker.checkRefusals();
+
+        assertThat(violations.getViolations()).extracting(Violation::promise).containsExactly(Promise.P8);
+    }
+
+    @Test
     void reportsUpgradeGapThatNoFaultExplains() {
         checker.checkUpgrade(new Interval(0, 190), (start, end) -> start < 12 && end > 12 ? 3_000 : 999);
         assertThat(violations.getViolations()).isEmpty();

@@ -16,9 +16,7 @@ import com.lucerna.exchange.operator.OperatorReport;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -39,8 +37,8 @@ final class FaultInjector {
     private final ProcessFaults processes;
     private final ClusterMonitor monitor;
     private final List<Node> faultyNodes = new ArrayList<>();
-    private final Map<Node, Integer> downCountsByNode = new HashMap<>();
-    private double majorityLossSeconds = Double.NaN;
+    private final MajorityTracker certainLosses;
+    private final MajorityTracker outages;
 
     FaultInjector(RunContext context, LocalCluster cluster, @Nullable NetworkFaults network, ClusterMonitor monitor) {
         this.context = context;
@@ -49,6 +47,8 @@ final class FaultInjector {
         this.network = network;
         this.monitor = monitor;
         processes = new ProcessFaults(cluster);
+        certainLosses = new MajorityTracker(context, monitor, Metric.NO_MAJORITY);
+        outages = new MajorityTracker(context, monitor, Metric.OUTAGE);
     }
 
     synchronized boolean isFaulty(Node node) {
@@ -97,6 +97,7 @@ final class FaultInjector {
         double startSeconds = clock.getRunSeconds();
         DiskStalls.stallDisks(cluster, () -> clock.sleepUntil(startSeconds + event.forSeconds()));
         context.observations().addInterval(Metric.FAULT, startSeconds, clock.getRunSeconds(), 0);
+        context.observations().addInterval(Metric.OUTAGE, startSeconds, clock.getRunSeconds(), 0);
     }
 
     private void runOnNode(double atSeconds, Event.Fault fault, Node node) {
@@ -107,12 +108,15 @@ final class FaultInjector {
         clock.sleepUntil(atSeconds);
         double startSeconds = clock.getRunSeconds();
         setFaulty(node, true);
+        outages.countFault(node, 1);
         Runnable undo = applyFault(fault, node, copyDirectory);
-        countMajority(fault, +1, node);
+        // A slow disk leaves its operator up.
+        int downCount = fault.kind() == FaultKind.SLOW_DISK ? 0 : 1;
+        certainLosses.countFault(node, downCount);
         clock.sleepUntil(Math.min(
                 startSeconds + fault.forSeconds(), context.getWorkload().getDurationSeconds()));
         double endSeconds = clock.getRunSeconds();
-        countMajority(fault, -1, node);
+        certainLosses.countFault(node, -downCount);
         // After a handoff the old cluster's operators are not started again.
         boolean isInUse =
                 node.kind() != Node.Kind.OPERATOR || cluster.listGenerations().contains(node.generation());
@@ -124,6 +128,7 @@ final class FaultInjector {
         if (isInUse && node.kind() == Node.Kind.OPERATOR) {
             measureRejoin(node, endSeconds);
         }
+        outages.countFault(node, -1);
     }
 
     /** Returns what undoes the fault. */
@@ -202,26 +207,6 @@ final class FaultInjector {
             faultyNodes.add(node);
         } else {
             faultyNodes.remove(node);
-        }
-    }
-
-    /** Records the intervals in which a majority is certainly down. A slow disk leaves its operator up. */
-    private synchronized void countMajority(Event.Fault fault, int change, Node node) {
-        if (fault.kind() == FaultKind.SLOW_DISK) {
-            return;
-        }
-        downCountsByNode.merge(node, change, Integer::sum);
-        List<Node> operators = Node.listOperators(context.deployment(), monitor.getActiveGeneration());
-        boolean hasMajority = 2
-                        * operators.stream()
-                                .filter(operator -> downCountsByNode.getOrDefault(operator, 0) == 0)
-                                .count()
-                > operators.size();
-        if (!hasMajority && Double.isNaN(majorityLossSeconds)) {
-            majorityLossSeconds = clock.getRunSeconds();
-        } else if (hasMajority && !Double.isNaN(majorityLossSeconds)) {
-            context.observations().addInterval(Metric.NO_MAJORITY, majorityLossSeconds, clock.getRunSeconds(), 0);
-            majorityLossSeconds = Double.NaN;
         }
     }
 }

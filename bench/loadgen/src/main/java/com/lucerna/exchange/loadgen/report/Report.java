@@ -226,6 +226,7 @@ public final class Report {
                 Metric.CHECKPOINT,
                 Metric.FAULT,
                 Metric.NO_MAJORITY,
+                Metric.OUTAGE,
                 Metric.REJOIN,
                 Metric.CATCH_UP,
                 Metric.HANDOFF_COMPLETED)) {

@@ -21,6 +21,7 @@ final class TimelineChecks {
             observations.add(new Observation(Metric.FAULT, fault.startSeconds(), fault.endSeconds(), 0));
             if (fault.isMajorityLoss()) {
                 observations.add(new Observation(Metric.NO_MAJORITY, fault.startSeconds(), fault.endSeconds(), 0));
+                observations.add(new Observation(Metric.OUTAGE, fault.startSeconds(), fault.endSeconds(), 0));
             }
         }
         return observations;
@@ -35,7 +36,7 @@ final class TimelineChecks {
                 .map(second -> new AvailabilityChecker.Second(
                         second.offeredCount, second.receivedCount, second.noMajorityCount))
                 .toList();
-        var checker = new AvailabilityChecker(seconds, listIntervals(results, Metric.FAULT), violations);
+        var checker = new AvailabilityChecker(seconds, listIntervals(results, Metric.OUTAGE), violations);
         listIntervals(results, Metric.NO_MAJORITY).forEach(checker::checkMajorityLoss);
         checker.checkRefusals();
         listIntervals(results, Metric.UPGRADE)

@@ -29,6 +29,8 @@ public enum Metric {
     FAULT,
     /** An interval in which faults left the active cluster without a majority. */
     NO_MAJORITY,
+    /** An interval in which a majority may have been unavailable: down, on a stalled disk, or not yet rejoined. */
+    OUTAGE,
     /** Present if the times of all faults of the run are known. */
     FAULTS_CONTROLLED,
     /** From the end of a fault until the operator is under 1 s behind. */

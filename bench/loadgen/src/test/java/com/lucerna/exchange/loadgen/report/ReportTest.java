@@ -130,8 +130,8 @@ final class ReportTest {
     @CsvSource(delimiter = '|', textBlock = """
             ''                                                          | P8 P9
             fault = [{start_time = 9, end_time = 10}]                   | P8 P9
-            fault = [{start_time = 4, end_time = 5}]                    | P8
-            fault = [{start_time = 2, end_time = 9}]                    | ''
+            fault = [{start_time = 4, end_time = 5}]                    | P8 P9
+            fault = [{start_time = 2, end_time = 9}]                    | P8 P9
             fault = [{start_time = 3, end_time = 6, majority = "down"}] | ''
             fault = [{start_time = 3, end_time = 9, majority = "down"}] | P1
             """)
