@@ -29,17 +29,31 @@ Settlements at the administrator's prices mix old and new prices too, but not wi
 
 ## Rules version 6
 
-The pause [delayed every market](bugs/r6-k13-missing-price-delays-all-stops.md), and its end [exposed hedged accounts](bugs/r6-k04-stale-mark-liquidates-hedged-account.md). Now each account is judged by its own stale notional N, of a gross notional G.
-The table compares credits for N before a liquidation, on paper.
+The pause [delayed every market's stops](bugs/r6-k13-missing-price-delays-all-stops.md), and its end [exposed hedged accounts](bugs/r6-k04-stale-mark-liquidates-hedged-account.md).
+The first fix removed the pause, credited a stale hedge with up to half its notional, and left deficits and gains provisional up to the stale notional. It caused six bugs, and most of it was undone.
 
-| Credit | Verdict |
+**The rule now: a stale mark postpones no loss.** After the grace period an account is liquidated in time, and its deficit is covered at once. Only the stale position itself and the payment to its account wait.
+
+Four pairs of wishes conflict. In each proof, two histories have the same inputs up to a decision, so the engine decides both alike.
+
+| Wishes | Proof | Choice |
+| --- | --- | --- |
+| Liquidate no solvent hedger; allow no deficit without a gap | Market 2 is stale and market 1 falls in small steps. Market 2 then resumes equally lower, or unchanged. Keeping the long up to a negative equity is required in the first history, and leaves a deficit in the second | No deficit. The hedger loses a position at a current price, and no third party pays |
+| Collect no haircut for an apparent deficit; let no winner escape one | Market 1 gaps, and the same two endings follow. A haircut is wrong in the first. Without one, the winner in the second loses its gain to an accomplice, or all gains stay held without a time limit | Collect at once. Only a refund could serve both, and none is built |
+| Delay nothing for another market's price; make the order of reports irrelevant | Market 1 has reported, and market 2 reports later or never. If it never does, a stop in market 1 must take the bid now. If it does, the bid may be due to an order that depends on both prices | Stops fire, since their owners could send the same order themselves. The scan waits, since it moves third parties' money |
+| Fire a stop beside a halted position; pass none of that position's collateral on | The best bid is below the index, and is an honest maker's or an accomplice's | Fire within a tenth of the freed margin. A blocked stop costs that collateral far more when the fall continues |
+
+The remaining deferral is the longest that is safe. Below the live positions' maintenance margin, a move within that rate leaves a deficit. Below the stale positions' margin, their resumption within that rate does.
+
+`StaleMarkPropertyTest` checks the outcomes with a halt, a dead source and two kinds of outage: a coalition gains nothing without a gap and only the cap with one, and bystanders' equities are exact.
+
+### Leads from a review of the first fix
+
+| Lead | Verdict |
 | --- | --- |
-| Unlimited | One halted lot makes an account immune |
-| N | Two colluders open N with full collateral and 25 N in a live market. At a maintenance rate of 2%, a move of 8% leaves a deficit of N / 2, without any gap. Used only in the grace period, in which version 5 liquidated nobody |
-| N * N / G | To use it, an account with full collateral must lose N, which takes a move x above N / G. So the deficit is below x * N, which the stale position could have caused itself. An even hedge survives a move of 50% |
-| That, only against opposite positions, and up to what the indexes have cost them | Chosen. An account that is long in both markets is liquidated at once, and steering the funding or the basis gains no credit |
-
-A haircut that only skipped provisional gains would move a large holder's share to the small winners. One that always waited would let one halted lot hold everybody's gains. So from a sixteenth on, each holder pays its share as far as its certain gain covers it, and the rest waits.
+| A position without collateral, in a market without an index timeout, earns the credit | The credit is gone |
+| The range of indexes credits a loss that the account never had | The range is gone |
+| Within a grace period a winner can pass on the awaited haircut | True as under version 5, because the scan pauses for up to 30 s. It is listed with [that delay](bugs/r6-k13-missing-price-delays-all-stops.md) |
 
 ## Funding
 

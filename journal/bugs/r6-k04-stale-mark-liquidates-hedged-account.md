@@ -6,12 +6,18 @@ It was a documented limit, and a model tester showed it on real processes. After
 
 **Cause.** After the [grace period](../outage-prices.md) of 30 s no mark counted as outdated. A halt or a dead price source had the same effect without any outage.
 
-**Fix.** Under rules version 6 a mark is [stale](../../docs/trading-rules.md#stale-marks) for as long as its market is not live or has had no index since an outage. No stale position is liquidated.
-Its size bounds how long it defers the account's liquidation, and how much of the account's deficit and gain is provisional. Nobody pays a provisional deficit, and no provisional gain is cut.
-[Prices after an outage](../outage-prices.md#rules-version-6) has the options and the bounds.
+**Fix.** Under rules version 6 a mark is [stale](../../docs/trading-rules.md#stale-marks) for as long as its market is not live or has had no index since an outage. No stale position is liquidated, so the hedge keeps its gain.
+The live side stays while the equity covers the maintenance margin of each side alone. The fund pays the account nothing until the mark is current.
 
-**Cost.** A hedge that fails while its mark is stale leaves a larger deficit than a prompt liquidation would. If the fund could not pay that, or a haircut awaits a mark, all gains since the move stay held until the market has a price or is settled.
+**What remains.** A larger move closes the live side, at a current price. [No rule can avoid that](../outage-prices.md#rules-version-6) without deficits that need no gap.
+A gap beyond the whole equity is covered at the stale mark, as under version 5. If the hedge then recovers, the fund keeps the haircut, and the market's draw counts for its window. A hedged winner can pay in place of the true one.
+A refund would need a record of each payer and each debtor's markets, and was not built.
+
+**Failed attempt.** The first fix deferred the liquidation by a credit, and left deficits and gains provisional. It let traders [draw the fund without a gap](r6-rules2-03-halt-gives-deficit-without-gap.md) and [escape a haircut](r6-rules2-02-awaited-haircut-lets-winner-shift-gain.md),
+and [held all gains without a time limit](r6-stale-02-deficit-stays-uncovered-during-halt.md). Those were worse than this remainder, which needs a real gap and from which no trader gains, so it was undone.
+
+**Cost.** An even hedge can meet the resumption with half the equity that version 5 kept for it, which is still the stale position's maintenance margin.
 A market without an index timeout has no liquidations between an outage and its next report, and parallel windows wait for that report too.
 
-**Tests.** `StaleMarkScenarioTest`, with an outage, an index timeout and a halt. `markFromBeforeAnOutageLiquidatesNoHedgedAccount` was the expected failure.
-`staleMarkLiquidatesNoSolventAccountThatIsPartlyHedged` is one now: a hedge of a tenth gets too little credit when both markets halve.
+**Tests.** `StaleMarkScenarioTest`, with an outage, an index timeout and a halt. `markFromBeforeAnOutageLiquidatesNoHedgedAccount` is the reported case.
+`staleMarkLiquidatesNoSolventAccountThatIsPartlyHedged` and `gainThatAStaleMarkOverstatesIsNotCut` are expected failures.

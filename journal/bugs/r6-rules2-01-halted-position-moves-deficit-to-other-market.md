@@ -6,8 +6,8 @@ A model tester showed it on real processes, in the first fix of [stale marks](r6
 
 **Cause.** A provisional deficit was no claim. When it became one, the account had lost its position in the gap's market, so the halted market was charged.
 
-**Fix.** Every deficit is a claim at once, and only its haircut and its payment wait. If the deficit ends with the stale mark, any of the account's markets takes the refund.
+**Fix.** Every deficit is a claim at once, and only its payment waits. A first version also deferred its haircut, which [emptied the fund](r6-rules2-06-provisional-deficit-cuts-bystander.md).
 
-**Cost.** A deficit that never existed keeps its draw for a window, if the account has left that market. Meanwhile its reserve can pay another market's claim beyond that market's cap.
+**Cost.** A deficit that never existed keeps its draw for a window, if the account has left that market.
 
-**Tests.** `StaleMarkScenarioTest.provisionalDeficitIsChargedToTheMarketOfTheGap` and `deficitThatNeverExistedLeavesNoDraw`.
+**Tests.** `StaleMarkScenarioTest.provisionalDeficitIsChargedToTheMarketOfTheGap` and `deficitThatNeverExistedCostsTheFundNothing`.

@@ -321,28 +321,8 @@ final class Collusion implements AutoCloseable {
     void checkDeficits() {
         finishRiskScan();
         assertThat(computeUncoveredDeficit())
-                .as(
-                        "deficit total beyond the fund %s",
-                        listFrozenMarketIds().isEmpty() ? "without a frozen market" : "with a frozen market")
+                .as("deficit total beyond the fund")
                 .isNotPositive();
-    }
-
-    /** If a frozen mark defers a haircut, the colluders withdraw all that they can, and {@link #checkDeficits} follows the opening of that market. */
-    void checkDeficitsAfterReopening() {
-        finishRiskScan();
-        List<Integer> frozenIds = listFrozenMarketIds();
-        if (!frozenIds.isEmpty() && computeUncoveredDeficit() > 0) {
-            colluderIds.forEach(this::withdrawMost);
-            withdrawAll();
-            frozenIds.forEach(this::relistMarket);
-        }
-        checkDeficits();
-    }
-
-    private List<Integer> listFrozenMarketIds() {
-        return MARKET_IDS.stream()
-                .filter(marketId -> isFrozen(driver.queryMarket(marketId).mode()))
-                .toList();
     }
 
     private long computeUncoveredDeficit() {

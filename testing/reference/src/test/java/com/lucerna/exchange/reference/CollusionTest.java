@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -21,9 +19,6 @@ final class CollusionTest {
     private static final int GAP_COUNT = 12;
     /** The unsettled funding of each of the 8 positions is rounded up. */
     private static final int FUNDING_ROUNDING_UNITS = 8;
-
-    private static final String UNCOVERED_DEFICIT_BUG = "r6-stale-02-deficit-stays-uncovered-during-halt";
-    private static final String UNCOVERED_DEFICIT_MESSAGE = "deficit total beyond the fund with a frozen market";
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -72,8 +67,7 @@ final class CollusionTest {
     @Test
     void deficitsArePaidFromGainsThroughAdministrationCommands() {
         assertThat(streamSeeds()
-                        .mapToObj(seed ->
-                                findViolation(seed, RulesVersion.CURRENT, Collusion::checkDeficitsAfterReopening))
+                        .mapToObj(seed -> findViolation(seed, RulesVersion.CURRENT))
                         .flatMap(Optional::stream))
                 .isEmpty();
     }
@@ -98,9 +92,7 @@ final class CollusionTest {
 
     @Test
     void transfersEscapeNoHaircut() {
-        assertThat(streamSeeds()
-                        .map(seed -> transferThroughGaps(seed, Collusion::checkDeficitsAfterReopening))
-                        .sum())
+        assertThat(streamSeeds().map(CollusionTest::transferThroughGaps).sum())
                 .as("actions that transferred cash")
                 .isGreaterThan(SEED_COUNT);
     }
@@ -125,37 +117,10 @@ final class CollusionTest {
     void isolatedPositionsLeaveEveryClaimCovered() {
         assertThat(streamSeeds()
                         .filter(seed -> seed % 2 == 0)
-                        .map(seed -> isolateThroughGaps(seed, Collusion::checkDeficitsAfterReopening))
+                        .map(CollusionTest::isolateThroughGaps)
                         .sum())
                 .as("isolated positions after actions")
                 .isGreaterThan(10 * SEED_COUNT);
-    }
-
-    /** This search and the next two are sequential, so that they always end at the same seed. */
-    @Test
-    @ExpectedFailure(bug = UNCOVERED_DEFICIT_BUG, message = UNCOVERED_DEFICIT_MESSAGE)
-    void deficitsAreCoveredInFrozenMarketsThroughAdministrationCommands() {
-        assertThat(streamSeeds()
-                        .sequential()
-                        .mapToObj(seed -> findViolation(seed, RulesVersion.CURRENT, Collusion::checkDeficits))
-                        .flatMap(Optional::stream)
-                        .findFirst())
-                .isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure(bug = UNCOVERED_DEFICIT_BUG, message = UNCOVERED_DEFICIT_MESSAGE)
-    void deficitsAreCoveredInFrozenMarketsThroughTransfers() {
-        streamSeeds().sequential().forEach(seed -> transferThroughGaps(seed, Collusion::checkDeficits));
-    }
-
-    @Test
-    @ExpectedFailure(bug = UNCOVERED_DEFICIT_BUG, message = UNCOVERED_DEFICIT_MESSAGE)
-    void deficitsAreCoveredInFrozenMarketsWithIsolatedPositions() {
-        streamSeeds()
-                .sequential()
-                .filter(seed -> seed % 2 == 0)
-                .forEach(seed -> isolateThroughGaps(seed, Collusion::checkDeficits));
     }
 
     @Test
@@ -183,7 +148,7 @@ final class CollusionTest {
         }
     }
 
-    private static long isolateThroughGaps(long seed, Consumer<Collusion> checkDeficits) {
+    private static long isolateThroughGaps(long seed) {
         long positionCount = 0;
         try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ seed % 4 == 0)) {
             collusion.enableExchangeWithdrawals();
@@ -195,7 +160,7 @@ final class CollusionTest {
                 positionCount += collusion.countIsolatedPositions();
                 if (index % 4 == 0) {
                     collusion.withdrawAll();
-                    checkDeficits.accept(collusion);
+                    collusion.checkDeficits();
                 }
             }
             collusion.settleAndWithdraw();
@@ -205,7 +170,7 @@ final class CollusionTest {
         }
     }
 
-    private static long transferThroughGaps(long seed, Consumer<Collusion> checkDeficits) {
+    private static long transferThroughGaps(long seed) {
         long transferCount = 0;
         try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ seed % 2 == 0)) {
             collusion.createSubAccounts();
@@ -217,7 +182,7 @@ final class CollusionTest {
                 if (index % 4 == 0) {
                     collusion.changeFeeTier();
                     collusion.withdrawAll();
-                    checkDeficits.accept(collusion);
+                    collusion.checkDeficits();
                 }
             }
             collusion.settleAndWithdraw();
@@ -234,7 +199,7 @@ final class CollusionTest {
                 .isTrue();
         for (String property : List.of("profit after a haircut", "deficit total")) {
             assertThat(streamSeeds()
-                            .mapToObj(seed -> findViolation(seed, RulesVersion.V3, Collusion::checkDeficits))
+                            .mapToObj(seed -> findViolation(seed, RulesVersion.V3))
                             .flatMap(Optional::stream)
                             .anyMatch(message -> message.contains(property)))
                     .as("a violation of property=%s", property)
@@ -242,7 +207,7 @@ final class CollusionTest {
         }
     }
 
-    private static Optional<String> findViolation(long seed, int rulesVersion, Consumer<Collusion> checkDeficits) {
+    private static Optional<String> findViolation(long seed, int rulesVersion) {
         try (var collusion = new Collusion(seed, rulesVersion, /* actsDuringGrace= */ seed % 2 == 0)) {
             collusion.enableAudits();
             for (int index = 0; index < ACTION_COUNT / 3; index++) {
@@ -252,7 +217,7 @@ final class CollusionTest {
                 collusion.withdrawAll();
                 collusion.checkClaims();
                 if (index % 4 == 0) {
-                    checkDeficits.accept(collusion);
+                    collusion.checkDeficits();
                 }
             }
             collusion.settleAndWithdraw();

@@ -3,7 +3,6 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -14,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gain hold begins before any deficit arises, and counts only later gains. A scan takes several batches here. */
@@ -100,21 +98,10 @@ final class GainHoldScenarioTest extends ScenarioSupport {
         assertThat(Stream.of(LAST, B).map(this::getCash)).containsExactly(0L, convertToCash(60_000));
     }
 
-    @Test
-    @ExpectedFailure(
-            bug = "r6-stale-02-deficit-stays-uncovered-during-halt",
-            message = "cover of the deficit during the halt")
-    void fundKeepsTheCoverOfADeficitWhileItsMarketSettles() {
-        leaveHaltedPosition(79);
-        checkCoverAndSettleMarket();
-    }
-
-    /** Rules version 5 collects the cover by a haircut. */
     @ParameterizedTest
-    @CsvSource({RulesVersion.V5 + ", 0", RulesVersion.CURRENT + ", 10000"})
-    void fundKeepsAnExistingCoverWhileItsMarketSettles(int rulesVersion, int fundCash) {
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void fundKeepsTheCoverOfADeficitWhileItsMarketSettles(int rulesVersion) {
         executor.setRulesVersion(rulesVersion);
-        driver.depositCash(FUND, convertToCash(fundCash));
         leaveHaltedPosition(79);
         checkCoverAndSettleMarket();
     }

@@ -152,32 +152,35 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({RulesVersion.V5 + ", 500", RulesVersion.CURRENT + ", 0"})
-    void deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld(int rulesVersion, int haircutInHalt) {
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld(int rulesVersion) {
         executor.setRulesVersion(rulesVersion);
         bankruptInHaltedMarket();
-        assertThat(takeHaircutTotal()).isEqualTo(convertToCash(haircutInHalt));
+        assertThat(takeHaircutTotal()).isEqualTo(convertToCash(500));
         reportPrice(2, 101);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
 
-        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 500 - haircutInHalt);
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 0);
     }
 
+    /** Rules version 6 counts what the fund loses: the rest of the deficit of 1,500, less the haircut of 500 that it keeps. */
     @ParameterizedTest
-    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
-    void depositOfTheDebtorReturnsTheDraw(int rulesVersion) {
+    @CsvSource({RulesVersion.V5 + ", 1200, 300", RulesVersion.CURRENT + ", 700, 300", RulesVersion.CURRENT + ", 1200, 0"
+    })
+    void depositOfTheDebtorReturnsTheDraw(int rulesVersion, int deposit, int draw) {
         executor.setRulesVersion(rulesVersion);
         bankruptInHaltedMarket();
         checkDraws(1_000, 0, 0);
-        driver.depositCash(A, convertToCash(1_200));
+        driver.depositCash(A, convertToCash(deposit));
 
-        checkDraws(300, 0, 0);
+        checkDraws(draw, 0, 0);
     }
 
     /** The scan waits for the price of market 2, where B pays its whole gain as a fee. */
-    @Test
-    void gainThatWasSpentOnFeesIsTakenFromTheFeeAccount() {
-        executor.setRulesVersion(RulesVersion.V5);
+    @ParameterizedTest
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void gainThatWasSpentOnFeesIsTakenFromTheFeeAccount(int rulesVersion) {
+        executor.setRulesVersion(rulesVersion);
         var otherParameters = new MarketParameters(2);
         otherParameters.takerFeePpm = 10_000;
         driver.administerExchange(otherParameters.encodeCommand());
@@ -218,9 +221,10 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         checkOutcome(/* fundCash= */ 500, /* haircut= */ 0);
     }
 
-    @Test
-    void returnToRulesVersion4PaysAnOpenClaim() {
-        executor.setRulesVersion(RulesVersion.V5);
+    @ParameterizedTest
+    @ValueSource(ints = {RulesVersion.V5, RulesVersion.CURRENT})
+    void returnToRulesVersion4PaysAnOpenClaim(int rulesVersion) {
+        executor.setRulesVersion(rulesVersion);
         bankruptInHaltedMarket();
         executor.setRulesVersion(RulesVersion.V4);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));

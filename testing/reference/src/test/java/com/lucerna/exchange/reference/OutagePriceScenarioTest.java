@@ -111,9 +111,9 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"OPEN", "HALTED"})
-    void marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriodUnderRulesVersion5(MarketMode mode) {
-        executor.setRulesVersion(RulesVersion.V5);
+    @CsvSource({"OPEN, 5", "HALTED, 5", "OPEN, " + RulesVersion.CURRENT, "HALTED, " + RulesVersion.CURRENT})
+    void marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod(MarketMode mode, int rulesVersion) {
+        executor.setRulesVersion(rulesVersion);
         driver.administerExchange(Commands.encodeMarketMode(2, mode));
         driver.advanceTime(12_000);
         driver.advanceTimeWithoutOutage(GRACE_MS - 1);
@@ -123,24 +123,6 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
 
         driver.advanceTime(1);
         assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(1);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"OPEN, 70, 0", "HALTED, 70, 0", "OPEN, 100, 1", "HALTED, 100, 1"})
-    void marketWithoutAPriceProtectsUntilItsReport(MarketMode mode, int resumedPrice, int bankruptcyCount) {
-        driver.administerExchange(Commands.encodeMarketMode(2, mode));
-        driver.advanceTime(12_000);
-        driver.advanceTimeWithoutOutage(GRACE_MS - 1);
-        reportPrice(1, 70);
-        driver.advanceTime(1);
-        driver.drainPendingWork();
-        assertThat(driver.queryExchange().liquidationCount()).isZero();
-
-        reportPrice(2, resumedPrice);
-        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
-        driver.drainPendingWork();
-        assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(bankruptcyCount);
-        assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(bankruptcyCount == 0 ? 2_000 : 0));
     }
 
     /** The runbook recommends cancel-only mode after an outage. */

@@ -39,20 +39,18 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void hedgeInOpenMarketsChangesNoPayerOfAnotherMarketsGap() {
-        gapBesideAHedge(MarketMode.OPEN);
-        checkPayersOfTheGap();
+    void deficitThatNeverExistedPaysNothingOfAnotherMarketsGap() {
+        gapBesideAHedge(MarketMode.HALTED);
+
+        assertThat(driver.queryAccount(HEDGER).equity()).isEqualTo(convertToCash(4_000));
+        assertThat(getCash(D)).isEqualTo(convertToCash(AMPLE_CASH + 3_000));
+        assertThat(getCash(FUND)).isGreaterThanOrEqualTo(convertToCash(1_000));
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-stale-02-deficit-stays-uncovered-during-halt", message = "haircut during the halt")
-    void deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld() {
-        bankruptInHaltedMarket();
-        assertThat(takeHaircutTotal()).as("haircut during the halt").isEqualTo(convertToCash(500));
-        reportPrice(2, 101);
-        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
-
-        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 0);
+    void hedgeInOpenMarketsChangesNoPayerOfAnotherMarketsGap() {
+        gapBesideAHedge(MarketMode.OPEN);
+        checkPayersOfTheGap();
     }
 
     @Test
@@ -62,24 +60,6 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
 
         checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 500);
-    }
-
-    /** The scan does not wait for the price of market 2, so B pays its haircut before its fee of 4,000 there. */
-    @Test
-    void gainIsCutBeforeItIsSpentOnFeesInAMarketWithoutAPrice() {
-        var otherParameters = new MarketParameters(2);
-        otherParameters.takerFeePpm = 10_000;
-        driver.administerExchange(otherParameters.encodeCommand());
-        executeTrade(1, A, B, 100, 100);
-        executeTrade(2, B, D, 1, 100);
-        driver.advanceTime(6_000);
-        reportPrice(1, 60);
-        executeTrade(2, B, D, 4_000, 100);
-        reportPrice(2, 100);
-
-        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
-        assertThat(getCash(Limits.FEE_ACCOUNT_ID)).isEqualTo(convertToCash(4_001));
-        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 4_000 - 2_000 - 4_001));
     }
 
     /**

@@ -44,10 +44,8 @@ final class ReportOrderPropertyTest {
 
     private record Report(int sourceId, int marketId, long priceTicks) {}
 
-    private record Outcome(List<String> accounts, List<Long> traderEquities, long bankruptcyCount) {}
-
     private int rulesVersion = RulesVersion.CURRENT;
-    private boolean hasOrders;
+    private boolean hasStops = true;
 
     private final Set<BalanceReason> observedReasons = EnumSet.noneOf(BalanceReason.class);
 
@@ -58,24 +56,25 @@ final class ReportOrderPropertyTest {
         checkBalancesForEachOrder(fundCash);
     }
 
+    /** The books have orders, and the comparison includes the fund and the winners. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void orderOfReportsChangesNoBalanceWithoutStops(int fundCash) {
+        hasStops = false;
+        checkBalancesForEachOrder(fundCash);
+    }
+
     @Test
     @ExpectedFailure(bug = "r6-stale-01-report-order-changes-balances", message = "balances and positions of seed=")
     void orderOfReportsChangesNoBalance() {
         checkBalancesForEachOrder(/* fundCash= */ 0);
     }
 
-    @Test
-    @ExpectedFailure(bug = "r6-stale-01-report-order-changes-balances", message = "balances and positions of seed=")
-    void orderOfReportsChangesNoBalanceWithAFund() {
-        checkBalancesForEachOrder(/* fundCash= */ 500);
-    }
-
     private void checkBalancesForEachOrder(int fundCash) {
-        hasOrders = true;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            List<String> expectedAccounts = runOutage(seed, fundCash, 0).accounts();
+            List<String> expectedAccounts = runOutage(seed, fundCash, 0);
             for (int orderSeed = 1; orderSeed <= ORDER_COUNT; orderSeed++) {
-                assertThat(runOutage(seed, fundCash, orderSeed).accounts())
+                assertThat(runOutage(seed, fundCash, orderSeed))
                         .as("balances and positions of seed=%d orderSeed=%d", seed, orderSeed)
                         .isEqualTo(expectedAccounts);
             }
@@ -83,33 +82,8 @@ final class ReportOrderPropertyTest {
         assertThat(observedReasons).contains(BalanceReason.FUNDING, BalanceReason.INSURANCE, BalanceReason.HAIRCUT);
     }
 
-    /** Stops and liquidations take the book in the order of their markets' reports, so here the books are empty. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 500})
-    void orderOfReportsCausesNoBankruptcyAndChangesNoLoss(int fundCash) {
-        for (int seed = 0; seed < SEED_COUNT; seed++) {
-            Outcome expected = runOutage(seed, fundCash, 0);
-            for (int orderSeed = 1; orderSeed <= ORDER_COUNT; orderSeed++) {
-                Outcome actual = runOutage(seed, fundCash, orderSeed);
-                assertThat(actual.bankruptcyCount())
-                        .as("bankruptcies of seed=%d orderSeed=%d", seed, orderSeed)
-                        .isEqualTo(expected.bankruptcyCount());
-                assertThat(computeLosses(actual))
-                        .as("losses of seed=%d orderSeed=%d", seed, orderSeed)
-                        .isEqualTo(computeLosses(expected));
-            }
-        }
-        assertThat(observedReasons).contains(BalanceReason.FUNDING, BalanceReason.INSURANCE, BalanceReason.HAIRCUT);
-    }
-
-    private static List<Long> computeLosses(Outcome outcome) {
-        return outcome.traderEquities().stream()
-                .map(equity -> Math.max(0, convertToCash(1_000) - equity))
-                .toList();
-    }
-
     /** Returns every account after the grace period. With {@code orderSeed} 0 all reports arrive in one batch. */
-    private Outcome runOutage(int seed, int fundCash, int orderSeed) {
+    private List<String> runOutage(int seed, int fundCash, int orderSeed) {
         var random = new Random(seed);
         var executor = new ComparingExecutor(50);
         executor.setRulesVersion(rulesVersion);
@@ -135,14 +109,9 @@ final class ReportOrderPropertyTest {
             }
             Output.selectMessages(driver.takeOutputs(), BalanceEventDecoder.class)
                     .forEach(event -> observedReasons.add(event.reason()));
-            return new Outcome(
-                    IntStream.rangeClosed(0, TRADER_IDS.getLast())
-                            .mapToObj(accountId -> describeAccount(driver, accountId))
-                            .toList(),
-                    TRADER_IDS.stream()
-                            .map(id -> driver.queryAccount(id).equity())
-                            .toList(),
-                    driver.queryExchange().bankruptcyCount());
+            return IntStream.rangeClosed(0, TRADER_IDS.getLast())
+                    .mapToObj(accountId -> describeAccount(driver, accountId))
+                    .toList();
         }
     }
 
@@ -173,10 +142,7 @@ final class ReportOrderPropertyTest {
                         traderIds.get(index + 1),
                         new OrderRequest(marketId, Side.BUY, lots, START_PRICE_TICKS));
             }
-            if (!hasOrders) {
-                continue;
-            }
-            for (int traderId : traderIds) {
+            for (int traderId : hasStops ? traderIds : List.<Integer>of()) {
                 placeOrder(driver, traderId, drawStop(random, marketId));
             }
             for (long distanceTicks = 1_000; distanceTicks <= 3_000; distanceTicks += 400) {

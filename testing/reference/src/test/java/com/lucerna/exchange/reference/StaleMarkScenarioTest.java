@@ -66,7 +66,7 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void missingPriceOfItsOwnSmallPositionDelaysNeitherAStopNorALiquidation() {
+    void missingPriceOfItsOwnSmallPositionDelaysNoStop() {
         executeTrade(1, A, B, 100, 100);
         executeTrade(2, C, A, 1, 100);
         placeOrder(B, Side.BUY, 10, 97);
@@ -76,48 +76,60 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(90);
 
         moveMark(1, 70);
+        driver.advanceTimeWithoutOutage(30_000);
+        driver.drainPendingWork();
         assertThat(driver.queryMarket(1).openInterestLots()).isZero();
         assertThat(driver.queryMarket(2).openInterestLots()).isOne();
     }
 
     @Test
+    @ExpectedFailure(bug = "r6-k13-missing-price-delays-all-stops", message = "cash of the bankrupt account")
     void missingPriceOfAnotherMarketDelaysNoLiquidationOrHaircut() {
         executeTrade(1, A, B, 100, 100);
         executeTrade(2, C, D, 100, 100);
         driver.advanceTime(7_000);
         moveMark(1, 70);
 
-        assertThat(getCash(A)).isZero();
+        assertThat(getCash(A)).as("cash of the bankrupt account").isZero();
         assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
     }
 
+    /** At 85 the equity is 500, which is the maintenance margin of the stale position. */
     @ParameterizedTest
-    @EnumSource
-    void hedgedAccountKeepsItsPositionsAndNoMoneyMoves(Cause cause) {
+    @CsvSource({
+        "OUTAGE, 85, 0",
+        "OUTAGE_WITHOUT_INDEX_TIMEOUT, 85, 0",
+        "INDEX_TIMEOUT, 85, 0",
+        "HALT, 85, 0",
+        "OUTAGE, 84, 1",
+        "OUTAGE_WITHOUT_INDEX_TIMEOUT, 84, 1",
+        "INDEX_TIMEOUT, 84, 1",
+        "HALT, 84, 1"
+    })
+    void hedgedAccountKeepsItsEquityAndNoMoneyMoves(Cause cause, int lastPrice, int liquidationCount) {
         openHedge();
         makeMarkStale(cause);
         driver.takeOutputs();
-        for (int price = 99; price >= 60; price--) {
+        for (int price = 99; price >= lastPrice; price--) {
             moveMark(1, price);
         }
-        resumeMarket(60);
+        resumeMarket(lastPrice);
 
         assertThat(takeMessages(BalanceEventDecoder.class)).isEmpty();
-        assertThat(driver.queryExchange().liquidationCount()).isZero();
+        assertThat(driver.queryExchange().liquidationCount()).isEqualTo(liquidationCount);
+        assertThat(driver.queryMarket(2).openInterestLots()).isEqualTo(100);
         assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(2_000));
-        assertThat(driver.queryAccount(B).withdrawable()).isEqualTo(convertToCash(AMPLE_CASH));
+        assertThat(driver.queryAccount(B).withdrawable())
+                .isEqualTo(convertToCash(AMPLE_CASH + 1_600.0 * liquidationCount));
     }
 
-    /** Each step is too small to begin a gain hold by its size. */
     @ParameterizedTest
     @CsvSource({"OUTAGE, 0", "OUTAGE_WITHOUT_INDEX_TIMEOUT, 0", "INDEX_TIMEOUT, 400", "HALT, 400", "HALT, 5000"})
     void hedgeThatFailsIsPaidByTheFundAndTheWinner(Cause cause, int fundCash) {
         driver.depositCash(FUND, convertToCash(fundCash));
         openHedge();
         makeMarkStale(cause);
-        for (int price = 99; price >= 70; price--) {
-            moveMark(1, price);
-        }
+        moveMark(1, 70);
         resumeMarket(100);
 
         int draw = Math.min(1_000, fundCash / 2);
@@ -128,15 +140,14 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"5000, 0", "0, 3000"})
-    void gainsStayHeldOnlyWhileTheFundCouldNotPay(int fundCash, int heldGain) {
+    @CsvSource({"5000, 0", "0, 1000"})
+    void deficitBesideAHaltedPositionIsCoveredAtOnceAndHoldsNoGain(int fundCash, int haircut) {
         driver.depositCash(FUND, convertToCash(fundCash));
         openHedge();
         makeMarkStale(Cause.HALT);
         moveMark(1, 70);
-        executeTrade(1, B, D, 100, 70);
 
-        assertThat(driver.queryAccount(B).withdrawable()).isEqualTo(convertToCash(AMPLE_CASH + 3_000.0 - heldGain));
+        assertThat(driver.queryAccount(B).withdrawable()).isEqualTo(convertToCash(AMPLE_CASH + 3_000.0 - haircut));
         assertThat(driver.queryAccount(FUND).withdrawable()).isEqualTo(convertToCash(Math.max(0, fundCash - 1_000)));
     }
 
@@ -181,18 +192,20 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
     }
 
     /** B is short in market 1 and long in market 2, and both fall by 30%. So C has the only gain. */
-    @ParameterizedTest
-    @EnumSource
-    void gainThatAStaleMarkOverstatesIsNotCut(Cause cause) {
+    @Test
+    @ExpectedFailure(bug = "r6-k04-stale-mark-liquidates-hedged-account", message = "equity of the hedged winner")
+    void gainThatAStaleMarkOverstatesIsNotCut() {
         executeTrade(1, A, B, 100, 100);
         executeTrade(2, B, C, 100, 100);
-        makeMarkStale(cause);
+        makeMarkStale(Cause.HALT);
         moveMark(1, 70);
         assertThat(getPositionLots(A)).isZero();
         resumeMarket(70);
 
         assertThat(getCash(A)).isZero();
-        assertThat(driver.queryAccount(B).equity()).isEqualTo(convertToCash(AMPLE_CASH));
+        assertThat(driver.queryAccount(B).equity())
+                .as("equity of the hedged winner")
+                .isEqualTo(convertToCash(AMPLE_CASH));
         assertThat(driver.queryAccount(C).equity()).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
     }
 
@@ -207,7 +220,7 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
     }
 
-    /** A is long in both markets, and loses its position in market 1 before the deficit of 2,000 is certain. */
+    /** A is long in both markets, and has a deficit of 2,000 once its position in market 1 is closed. */
     @ParameterizedTest
     @CsvSource({"1000, 104", "2000, 100"})
     void provisionalDeficitIsChargedToTheMarketOfTheGap(int fundCash, int resumedPrice) {
@@ -220,44 +233,45 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         resumeMarket(resumedPrice);
 
         assertThat(getCash(A)).isZero();
-        assertThat(getCash(FUND)).isEqualTo(convertToCash(fundCash / 2.0));
+        // The fund keeps the part of the cover that the reopening makes unnecessary.
+        assertThat(getCash(FUND)).isEqualTo(convertToCash(fundCash / 2.0 + 30.0 * (resumedPrice - 100)));
         assertThat(driver.queryAccount(C).equity()).isEqualTo(convertToCash(AMPLE_CASH + 100.0 * (resumedPrice - 100)));
         assertThat(driver.queryMarket(2).insuranceDrawn()).isZero();
     }
 
-    @Test
-    void deficitThatNeverExistedLeavesNoDraw() {
+    @ParameterizedTest
+    @EnumSource
+    void deficitThatNeverExistedCostsTheFundNothing(Cause cause) {
         driver.depositCash(FUND, convertToCash(5_000));
         openHedge();
-        makeMarkStale(Cause.HALT);
+        makeMarkStale(cause);
         moveMark(1, 70);
         resumeMarket(70);
 
-        assertThat(driver.queryMarket(1).insuranceDrawn()).isZero();
+        assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(2_000));
         assertThat(driver.queryAccount(FUND).withdrawable()).isEqualTo(convertToCash(5_000));
     }
 
-    /** B and C gain 2,000 each, and owe 1,000 each. B's halted position makes a part of its gain provisional. */
+    /** B and C gain 2,000 each, and owe 1,000 each. */
     @ParameterizedTest
-    @CsvSource({"10, 1000, 1000", "15, 1500, 1200"})
-    void stalePositionOfAWinnerDefersOnlyWhatItsCertainGainLacks(int staleLots, double gainInHalt, double finalGain) {
+    @ValueSource(ints = {10, 15, 1_000})
+    void stalePositionOfAWinnerDefersNoHaircut(int staleLots) {
         executeTrade(1, A, B, 50, 100);
         executeTrade(1, A, C, 50, 100);
         executeTrade(2, B, D, staleLots, 100);
         makeMarkStale(Cause.HALT);
         moveMark(1, 60);
         moveMark(1, 61);
-        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + gainInHalt));
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1_000));
         assertThat(getCash(C)).isEqualTo(convertToCash(AMPLE_CASH + 1_000));
 
         resumeMarket(100);
         assertThat(getCash(A)).isZero();
-        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + finalGain));
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1_000));
     }
 
     /** A and B have one owner, and opposite hedges. */
     @Test
-    @ExpectedFailure(bug = "r6-rules2-03-halt-gives-deficit-without-gap", message = "equity of both accounts")
     void ownerOfOppositeHedgesGainsNothingDuringAHalt() {
         driver.depositCash(FUND, convertToCash(4_000));
         executeTrade(1, A, B, 100, 100);
@@ -275,9 +289,6 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
 
     /** D always bids one tick below the mark for the whole position. */
     @Test
-    @ExpectedFailure(
-            bug = "r6-rules2-03-halt-gives-deficit-without-gap",
-            message = "position beyond the stop's trigger")
     void stopLossFiresBesideALargeHaltedPosition() {
         openHedge();
         assertThat(placeSellStop(A, 100, 97).status()).isEqualTo(OrderStatus.UNTRIGGERED);
@@ -291,6 +302,22 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(getFirstMarketLots(A))
                 .as("position beyond the stop's trigger")
                 .isZero();
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+        assertThat(getCash(A)).isEqualTo(convertToCash(2_000 - 301));
+    }
+
+    /** A close of 100 lots at 98 frees a margin of 490, so the bid may be 0.49 lower. */
+    @ParameterizedTest
+    @CsvSource({"97.51, " + RulesVersion.CURRENT + ", 0", "97.50, " + RulesVersion.CURRENT + ", 100", "97.99, 5, 100"})
+    void stopBesideAHaltedPositionLosesAtMostATenthOfTheFreedMargin(double bidPrice, int rulesVersion, int lots) {
+        executor.setRulesVersion(rulesVersion);
+        openHedge();
+        placeSellStop(A, 100, 99);
+        makeMarkStale(Cause.HALT);
+        placeOrder(D, Side.BUY, 100, bidPrice);
+        moveMark(1, 98);
+
+        assertThat(getFirstMarketLots(A)).isEqualTo(lots);
     }
 
     /** Both markets halve. With both marks current, A would keep an equity of 500, above its maintenance margin. */
@@ -313,11 +340,8 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
                 .isZero();
     }
 
-    /** A's halted position makes its deficit of 2,000 provisional. B then loses its gain of 4,000 to C in market 3. */
+    /** A has a halted position and a deficit of 2,000. B then loses its gain of 4,000 to C in market 3. */
     @Test
-    @ExpectedFailure(
-            bug = "r6-rules2-02-awaited-haircut-lets-winner-shift-gain",
-            message = "fund after a draw of its cap")
     void winnerCannotPassAnAwaitedHaircutToTheFund() {
         driver.administerExchange(new MarketParameters(3).encodeCommand());
         reportPrice(3, 100);

@@ -38,7 +38,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         executeTrade(A, B, 100, 100);
         executeTrade(2, A, B, 100, 100);
         stopId = placeSellStop(A, 100, 99).orderId();
-        placeOrder(B, Side.BUY, 100, 97.9);
+        placeOrder(B, Side.BUY, 100, 97.4);
     }
 
     @Test
@@ -300,7 +300,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(100);
         driver.sendCommand(B, Commands.encodeMassCancel(1, SideFilter.BOTH));
         placeOrder(B, Side.BUY, 90, 56);
-        placeOrder(B, Side.BUY, 10, 55.9);
+        placeOrder(B, Side.BUY, 10, 55.7);
         reportPrice(1, 56);
         finishGracePeriod(56);
 
@@ -321,12 +321,12 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         reportPrice(1, 98);
 
         assertStopFilled();
-        assertThat(describeBook()).isEqualTo("100@97.9 |");
+        assertThat(describeBook()).isEqualTo("100@97.4 |");
     }
 
     @ParameterizedTest(name = "isOutage={0}")
     @ValueSource(booleans = {false, true})
-    void deferredStopTakesOnlyABidAtTheIndexWhileTheOtherMarketIsStale(boolean isOutage) {
+    void deferredStopTakesOnlyABidNearTheIndexWhileTheOtherMarketIsStale(boolean isOutage) {
         reportFirstMarketAfterGap(isOutage);
         finishGracePeriod(98, /* expectedLots= */ 100);
         driver.advanceTimeWithoutOutage(6_000);
@@ -337,7 +337,7 @@ final class StopAfterOutageScenarioTest extends ScenarioSupport {
         reportPrice(1, 98);
 
         assertStopFilled();
-        assertThat(describeBook()).isEqualTo("100@97.9 |");
+        assertThat(describeBook()).isEqualTo("100@97.4 |");
     }
 
     @Test

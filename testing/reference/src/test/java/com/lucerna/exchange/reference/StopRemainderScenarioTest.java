@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Account A has a leveraged long in market 1 and another in market 2, which is halted. So it can sell only at the index or better. */
+/** Account A has a leveraged long in market 1 and another in market 2, which is halted. So its stops sell at most 0.5% below the index. */
 final class StopRemainderScenarioTest extends ScenarioSupport {
     @BeforeEach
     void openTwoPositionsAndHaltOneMarket() {
@@ -92,25 +92,25 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
     void amendedStopKeepsItsRemainder() {
         placeStopLimit(Side.SELL, 100, 99, order -> order.clientOrderId = "stop");
         placeOrder(B, Side.BUY, 30, 98.5);
-        placeOrder(B, Side.BUY, 100, 97.9);
+        placeOrder(B, Side.BUY, 100, 97.4);
         reportPrice(1, 98);
 
-        ResultDecoder result = driver.sendCommand(A, Commands.encodeAmend(0, "stop", 0, convertToTicks(97.9)));
+        ResultDecoder result = driver.sendCommand(A, Commands.encodeAmend(0, "stop", 0, convertToTicks(97.4)));
         assertThat(List.<Object>of(result.status(), result.filledLots(), result.remainingLots()))
                 .containsExactly(OrderStatus.UNTRIGGERED, 30L, 70L);
-        assertThat(describeBook()).isEqualTo("100@97.9 |");
+        assertThat(describeBook()).isEqualTo("100@97.4 |");
         setSecondMarketMode(MarketMode.OPEN);
         assertPositionClosed();
     }
 
     @Test
     void remainderExpires() {
-        placeStopLimit(Side.SELL, 100, 97.9, order -> {
+        placeStopLimit(Side.SELL, 100, 97.4, order -> {
             order.timeInForce = TimeInForce.GTD;
             order.expireTimeMs = driver.getTimeMs() + 500;
         });
         placeOrder(B, Side.BUY, 30, 98.5);
-        placeOrder(B, Side.BUY, 100, 97.9);
+        placeOrder(B, Side.BUY, 100, 97.4);
         reportPrice(1, 98);
         driver.advanceTime(500);
         setSecondMarketMode(MarketMode.OPEN);
@@ -135,7 +135,7 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
         placeSellStop(C, 1, 99);
         reportPrice(1, 98);
         driver.drainPendingWork();
-        placeOrder(B, Side.BUY, 100, 97.9);
+        placeOrder(B, Side.BUY, 100, 97.4);
         // A slice has 22 orders of one step.
         IntStream.range(0, 5).forEach(_ -> reportPrice(1, 98));
 
@@ -148,7 +148,7 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
         placeSellStop(A, 120, 99);
         reportPrice(1, 98);
         executeTrade(A, B, 20, 98);
-        placeOrder(B, Side.BUY, 120, 97.9);
+        placeOrder(B, Side.BUY, 120, 97.4);
         reportPrice(1, 98);
         assertPositionClosed();
     }
@@ -170,7 +170,7 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
         createAmpleTraders(C);
         executeTrade(C, B, 1, 100);
         placeSellStop(C, 1, 97.95);
-        placeOrder(B, Side.BUY, 100, 97.9);
+        placeOrder(B, Side.BUY, 100, 97.4);
         IntStream.range(0, 100).forEach(_ -> placeSellStop(A, 100, 99));
         reportPrice(1, 98);
         driver.drainPendingWork();
@@ -183,7 +183,7 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
     @Test
     void stopThatFailsAnEntryCheckNamesIt() {
         setSecondMarketMode(MarketMode.OPEN);
-        placeOrder(B, Side.BUY, 1, 97.9);
+        placeOrder(B, Side.BUY, 1, 97.4);
         placeStopLimit(Side.SELL, 1, 10, _ -> {});
         placeStopLimit(Side.BUY, 1, 90, order -> order.isReduceOnly = true);
         placeStopLimit(Side.SELL, 1, 97, order -> order.isPostOnly = true);
@@ -202,7 +202,7 @@ final class StopRemainderScenarioTest extends ScenarioSupport {
     private long fillStopInPart() {
         long orderId = placeSellStop(A, 100, 99).orderId();
         placeOrder(B, Side.BUY, 30, 98.5);
-        placeOrder(B, Side.BUY, 100, 97.9);
+        placeOrder(B, Side.BUY, 100, 97.4);
         reportPrice(1, 98);
         assertThat(getPositionLots(A)).isEqualTo(70);
         return orderId;

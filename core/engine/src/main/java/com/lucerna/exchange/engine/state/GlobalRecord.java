@@ -106,18 +106,6 @@ public final class GlobalRecord {
     /** The holder whose deferred stop was retried last. */
     public static final Field.Int32 RETRY_CURSOR = LAYOUT.addInt32("retryCursor");
 
-    /** The part of {@link #SCAN_DEFICIT} that {@link StaleMarks} can explain, and that nobody pays yet. */
-    public static final Field.Int64 SCAN_PROVISIONAL_DEFICIT = LAYOUT.addInt64("scanProvisionalDeficit");
-    /** That part of {@link #DEFICIT}. */
-    public static final Field.Int64 PROVISIONAL_DEFICIT = LAYOUT.addInt64("provisionalDeficit");
-    /** The gains that the present haircut has measured, and that stale marks can have reversed. */
-    public static final Field.Int64 PROVISIONAL_GAIN = LAYOUT.addInt64("provisionalGain");
-    /** 2 if the present scanning phase has deferred a liquidation, 1 if the last completed one did, and else 0. */
-    public static final Field.Uint8 DEFERRAL_STAGE = LAYOUT.addUint8("deferralStage");
-
-    /** The part of the shortfall that the last haircut left to the provisional gains. */
-    public static final Field.Int64 DEFERRED_SHORTFALL = LAYOUT.addInt64("deferredShortfall");
-
     /** Which gains the present haircut takes. 0 is the first choice. */
     public static final Field.Uint8 HAIRCUT_SOURCE = LAYOUT.addUint8("haircutSource");
 
@@ -132,15 +120,7 @@ public final class GlobalRecord {
                     RulesVersion.V6, INSURANCE_DRAW_TIMES_MS.stream().skip(1).toArray(Field[]::new))
             .introduceFields(
                     RulesVersion.V6, INSURANCE_DRAWN_TOTALS.stream().skip(1).toArray(Field[]::new))
-            .introduceFields(
-                    RulesVersion.V6,
-                    RETRY_CURSOR,
-                    SCAN_PROVISIONAL_DEFICIT,
-                    PROVISIONAL_DEFICIT,
-                    PROVISIONAL_GAIN,
-                    DEFERRAL_STAGE,
-                    DEFERRED_SHORTFALL,
-                    HAIRCUT_SOURCE)
+            .introduceFields(RulesVersion.V6, RETRY_CURSOR, HAIRCUT_SOURCE)
             .introduceFields(RulesVersion.V5, HAS_STOP_TERMS, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(
                     RulesVersion.V5,

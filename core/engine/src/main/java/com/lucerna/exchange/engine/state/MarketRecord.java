@@ -116,12 +116,6 @@ public final class MarketRecord {
     /** The number of markets once this one was listed, or 0 for a listing under earlier rules. */
     public static final Field.Int32 LISTING_NUMBER = LAYOUT.addInt32("listingNumber");
 
-    /** The highest index since the last report at which no mark was stale, or 0 if that was the last. See {@link StaleMarks}. */
-    static final Field.Int32 MAX_INDEX_TICKS = LAYOUT.addInt32("maxIndexTicks");
-
-    /** The lowest such index. */
-    static final Field.Int32 MIN_INDEX_TICKS = LAYOUT.addInt32("minIndexTicks");
-
     /** By bucket of the {@link InsuranceDraws}. */
     static final List<Field.Int64> INSURANCE_DRAWS = InsuranceDraws.addBucketFields(LAYOUT, INSURANCE_DRAWN, "drawn");
 
@@ -133,7 +127,6 @@ public final class MarketRecord {
             .introduceFields(RulesVersion.V6, QUEUED_MARKS_TICKS.toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, QUEUED_LAST_PRICES_TICKS.toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, INSURANCE_DRAWS.stream().skip(1).toArray(Field[]::new))
-            .introduceFields(RulesVersion.V6, MAX_INDEX_TICKS, MIN_INDEX_TICKS)
             .introduceFields(
                     RulesVersion.V5,
                     LISTING_NUMBER,

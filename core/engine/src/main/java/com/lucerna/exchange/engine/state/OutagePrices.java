@@ -87,17 +87,15 @@ public final class OutagePrices {
      * version 5 no stop fires until then.
      */
     public static boolean pausesTriggers(ExchangeState state) {
-        return pausesAllMarkets(state) && hasOutdatedMarket(state, market -> awaitsReport(state, market));
+        return isProtectionActive(state)
+                && !state.getRules().defersStaleDecisions()
+                && hasOutdatedMarket(state, market -> awaitsReport(state, market));
     }
 
-    /** The risk scan follows the triggers, and also waits for the positions at a frozen mark that is outdated. */
+    /** The risk scan waits for those reports under all rules, and also for the positions at a frozen mark that is outdated. */
     public static boolean pausesRiskScan(ExchangeState state) {
-        return pausesAllMarkets(state)
+        return isProtectionActive(state)
                 && hasOutdatedMarket(state, market -> market.hasOpenInterest() || awaitsReport(state, market));
-    }
-
-    public static boolean hasOutdatedOpenInterest(ExchangeState state) {
-        return isProtectionActive(state) && hasOutdatedMarket(state, Market::hasOpenInterest);
     }
 
     /** Returns false only if no mark is outdated, and none can become so before the next outage. */
@@ -120,10 +118,6 @@ public final class OutagePrices {
 
     private static long getOutageEndMs(ExchangeState state) {
         return GlobalRecord.GRACE_END_TIME_MS.get(state.global) - OutageGrace.GRACE_MS;
-    }
-
-    private static boolean pausesAllMarkets(ExchangeState state) {
-        return isProtectionActive(state) && !state.getRules().defersStaleDecisions();
     }
 
     private static boolean isProtectionActive(ExchangeState state) {

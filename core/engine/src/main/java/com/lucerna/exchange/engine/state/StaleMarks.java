@@ -1,21 +1,11 @@
 package com.lucerna.exchange.engine.state;
 
 /**
- * Bounds the error of an equity that includes a mark which is known to be stale. A stale position is assumed to have gained or lost at
- * most its notional, so its size limits what it defers. Before rules version 6 no mark counts as stale here.
+ * Tells which marks are known to be stale. A position at such a mark is not liquidated, and its account gets no insurance payment.
+ * Before rules version 6 no mark counts as stale here.
  */
 public final class StaleMarks {
-    private interface PositionTerm {
-        long computeValue(Market market, int lots);
-    }
-
     private StaleMarks() {}
-
-    /** Returns false only if no position has a stale mark. */
-    public static boolean mayExist(ExchangeState state) {
-        return state.getRules().defersStaleDecisions()
-                && (OutageGrace.isActive(state) || !state.markets.areAllCurrent(state.getSteadyMs()));
-    }
 
     /** A settlement price is final, so it is never stale. */
     public static boolean isStale(ExchangeState state, Market market) {
@@ -26,78 +16,47 @@ public final class StaleMarks {
                         || OutagePrices.isOutdated(state, market));
     }
 
-    /** Returns the gross notional of the account's stale positions, at the highest recent index if that exceeds the mark. */
-    public static long computeNotional(ExchangeState state, long account) {
-        return mayExist(state) ? sumPositions(state, account, /* isStale= */ true, StaleMarks::computeMaxNotional) : 0;
-    }
-
-    /** Returns whether an unreported gain could spare an account that is under its margin. The grace period spares any solvent one. */
-    public static boolean defersLiquidation(ExchangeState state, long account, long equity, long maintenanceMargin) {
-        long staleNotional = computeNotional(state, account);
-        return staleNotional > 0
-                && (OutageGrace.isActive(state)
-                        ? equity + staleNotional >= 0
-                        : equity + computeHedgeCredit(state, account, staleNotional) >= maintenanceMargin);
-    }
-
-    /** Stale positions count only if they hedge the others, and only against moves of an index. journal/outage-prices.md has the bounds. */
-    private static long computeHedgeCredit(ExchangeState state, long account, long staleNotional) {
-        long staleNet = sumPositions(state, account, /* isStale= */ true, StaleMarks::computeNetNotional);
-        long currentNet = sumPositions(state, account, /* isStale= */ false, StaleMarks::computeNetNotional);
-        if (Long.signum(staleNet) * Long.signum(currentNet) >= 0) {
-            return 0;
-        }
-        long grossNotional =
-                staleNotional + sumPositions(state, account, /* isStale= */ false, StaleMarks::computeGrossNotional);
-        return Math.min(
-                Arithmetic.multiplyDivideDown(Math.abs(staleNet), Math.abs(staleNet), grossNotional),
-                sumPositions(state, account, /* isStale= */ false, StaleMarks::computeMaxIndexLoss));
-    }
-
-    /** Must precede each report's update of a writable market's index. */
-    public static void recordIndex(ExchangeState state, Market market, int indexTicks) {
-        long record = market.record;
-        int maxTicks = 0;
-        int minTicks = 0;
-        int previousTicks = MarketRecord.INDEX_PRICE_TICKS.get(record);
-        if (previousTicks != 0 && mayExist(state)) {
-            boolean hasRange = MarketRecord.MAX_INDEX_TICKS.get(record) != 0;
-            maxTicks = Math.max(indexTicks, hasRange ? MarketRecord.MAX_INDEX_TICKS.get(record) : previousTicks);
-            minTicks = Math.min(indexTicks, hasRange ? MarketRecord.MIN_INDEX_TICKS.get(record) : previousTicks);
-        }
-        MarketRecord.MAX_INDEX_TICKS.set(record, maxTicks);
-        MarketRecord.MIN_INDEX_TICKS.set(record, minTicks);
-    }
-
-    private static long computeMaxIndexLoss(Market market, int lots) {
-        int bestTicks = (lots > 0 ? MarketRecord.MAX_INDEX_TICKS : MarketRecord.MIN_INDEX_TICKS).get(market.record);
-        return bestTicks == 0
-                ? 0
-                : Math.max(0, market.getNotional(lots, bestTicks - MarketRecord.INDEX_PRICE_TICKS.get(market.record)));
-    }
-
-    private static long computeMaxNotional(Market market, int lots) {
-        return market.getNotional(
-                Math.abs(lots), Math.max(market.getMarkTicks(), MarketRecord.MAX_INDEX_TICKS.get(market.record)));
-    }
-
-    private static long computeNetNotional(Market market, int lots) {
-        return market.getNotional(lots, market.getMarkTicks());
-    }
-
-    private static long computeGrossNotional(Market market, int lots) {
-        return Math.abs(computeNetNotional(market, lots));
-    }
-
-    private static long sumPositions(ExchangeState state, long account, boolean isStale, PositionTerm term) {
-        long sum = 0;
-        for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
-            long position = state.accounts.getNonzeroPosition(account, rank);
-            Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
-            if (isStale(state, market) == isStale) {
-                sum += term.computeValue(market, PositionRecord.LOTS.get(position));
+    public static boolean hasStalePosition(ExchangeState state, long account) {
+        int positionCount = mayExist(state) ? AccountRecord.POSITION_COUNT.get(account) : 0;
+        for (int rank = 0; rank < positionCount; rank++) {
+            if (isStale(state, getMarket(state, state.accounts.getNonzeroPosition(account, rank)))) {
+                return true;
             }
         }
-        return sum;
+        return false;
+    }
+
+    /**
+     * Returns whether the account's stale positions oppose its others, and {@code equity} covers the maintenance margin of each of the two
+     * groups. Then no move of one group within its maintenance rate can create a deficit.
+     */
+    public static boolean defersLiquidation(ExchangeState state, long account, long equity, long maintenanceMargin) {
+        long staleMargin = 0;
+        long staleNotional = 0;
+        long otherNotional = 0;
+        int positionCount = mayExist(state) ? AccountRecord.POSITION_COUNT.get(account) : 0;
+        for (int rank = 0; rank < positionCount; rank++) {
+            long position = state.accounts.getNonzeroPosition(account, rank);
+            Market market = getMarket(state, position);
+            int lots = PositionRecord.LOTS.get(position);
+            if (isStale(state, market)) {
+                staleMargin += market.computeMaintenanceMargin(lots, market.getMarkTicks());
+                staleNotional += market.getNotional(lots, market.getMarkTicks());
+            } else {
+                otherNotional += market.getNotional(lots, market.getMarkTicks());
+            }
+        }
+        return Long.signum(staleNotional) * Long.signum(otherNotional) < 0
+                && equity >= Math.max(staleMargin, maintenanceMargin - staleMargin);
+    }
+
+    /** Returns false only if no position has a stale mark. */
+    private static boolean mayExist(ExchangeState state) {
+        return state.getRules().defersStaleDecisions()
+                && (OutageGrace.isActive(state) || !state.markets.areAllCurrent(state.getSteadyMs()));
+    }
+
+    private static Market getMarket(ExchangeState state, long position) {
+        return state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
     }
 }

@@ -223,16 +223,18 @@ final class ExchangeState {
 
     /** Returns whether a report can still replace an outdated mark on which a position or a trigger depends. */
     boolean awaitsReports() {
-        return !hasRules(RulesVersion.V6)
-                && markets.values().stream()
-                        .filter(this::isOutdated)
-                        .filter(market -> market.mode == MarketMode.OPEN
-                                || (market.mode != MarketMode.HALTED
-                                        && market.precedesOutageEnd(market.markSourceTimeMs)))
-                        .anyMatch(market -> computeOpenInterestLots(market) > 0
-                                || openOrders.values().stream()
-                                        .anyMatch(order -> order.market.id == market.id
-                                                && order.status == OrderStatus.UNTRIGGERED));
+        return markets.values().stream()
+                .filter(this::isOutdated)
+                .filter(market -> market.mode == MarketMode.OPEN
+                        || (market.mode != MarketMode.HALTED && market.precedesOutageEnd(market.markSourceTimeMs)))
+                .anyMatch(market -> computeOpenInterestLots(market) > 0
+                        || openOrders.values().stream()
+                                .anyMatch(order ->
+                                        order.market.id == market.id && order.status == OrderStatus.UNTRIGGERED));
+    }
+
+    boolean pausesTriggers() {
+        return !hasRules(RulesVersion.V6) && awaitsReports();
     }
 
     boolean hasOutdatedPosition(Account account) {

@@ -21,10 +21,6 @@ final class Haircut {
     private final Ledger ledger;
     private Source source = Source.GAP;
     private long gainTotal;
-    private long provisionalGain;
-
-    /** What the last haircut left to the provisional gains. */
-    long deferredShortfall;
 
     Haircut(ExchangeState state, Ledger ledger) {
         this.state = state;
@@ -34,8 +30,6 @@ final class Haircut {
     void clearMeasurement() {
         source = Source.GAP;
         gainTotal = 0;
-        provisionalGain = 0;
-        deferredShortfall = Math.min(deferredShortfall, state.insurance.computeShortfall());
     }
 
     /** Measures or collects, and returns the cost beyond that of a visit. */
@@ -57,43 +51,17 @@ final class Haircut {
             cost += readsOffsets ? state.solvency.getDriftOffsets(held).size() / 4 : 0;
         }
         long netGain = sumAmounts(accounts, this::computePayableGain) - sumAmounts(accounts, this::computeBorneLoss);
-        long sourceGain = Math.clamp(netGain, 0, sumAmounts(accounts, this::computeSourceGain));
-        long gain = Math.clamp(netGain - sumAmounts(accounts, state.staleMarks::computeNotional), 0, sourceGain);
+        long gain = Math.clamp(netGain, 0, sumAmounts(accounts, this::computeSourceGain));
         if (isMeasuring) {
-            provisionalGain = Math.min(MAX_TOTAL, provisionalGain + sourceGain - gain);
             gainTotal = Math.min(MAX_TOTAL, gainTotal + gain);
         } else {
-            collectShare(accounts, provisionalGain > 0 ? sourceGain : gain, gain);
+            collectShare(accounts, gain);
         }
         return cost;
     }
 
-    boolean awaitsMarks() {
-        return provisionalGain > Math.max(gainTotal, state.insurance.computeShortfall()) / 16;
-    }
-
-    /** Returns whether the certain gains pay their share of a shortfall that has grown. */
-    boolean beginPartialCollecting() {
-        boolean collects = gainTotal > 0
-                && state.insurance.computeShortfall() > deferredShortfall
-                && state.steadyMs >= state.graceEndTimeMs;
-        gainTotal = collects ? Math.min(MAX_TOTAL, gainTotal + provisionalGain) : gainTotal;
-        return collects;
-    }
-
-    void endCollecting() {
-        deferredShortfall = provisionalGain > 0 ? state.insurance.computeShortfall() : deferredShortfall;
-    }
-
     /** Returns whether the measured gains or the exchange pay anything. */
     boolean beginCollecting() {
-        provisionalGain = 0;
-        boolean collects = claimPayers();
-        deferredShortfall = collects ? 0 : deferredShortfall;
-        return collects;
-    }
-
-    private boolean claimPayers() {
         if (gainTotal > 0 || getSource() == Source.GAP) {
             return gainTotal > 0;
         }
@@ -115,19 +83,14 @@ final class Haircut {
         return true;
     }
 
-    private void collectShare(List<Account> accounts, long gain, long certainGain) {
+    private void collectShare(List<Account> accounts, long gain) {
         if (gain == 0) {
             return;
         }
         gainTotal = Math.max(gainTotal, gain);
         long share = Arithmetic.clampToRange(
-                Arithmetic.divideCeil(
-                        multiply(Math.max(0, state.insurance.computeShortfall() - deferredShortfall), gain), gainTotal),
-                0,
-                gain);
+                Arithmetic.divideCeil(multiply(state.insurance.computeShortfall(), gain), gainTotal), 0, gain);
         gainTotal -= gain;
-        deferredShortfall += Math.max(0, share - certainGain);
-        share = Math.min(share, certainGain);
         for (Account account : accounts) {
             long payment = Math.min(share, computeSourceGain(account));
             state.solvency.addGain(account, -payment);

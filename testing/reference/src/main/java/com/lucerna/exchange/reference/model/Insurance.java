@@ -73,10 +73,6 @@ final class Insurance {
     }
 
     long computeShortfall() {
-        return Math.max(0, computeUncoveredDeficit() - state.solvency.provisionalDeficit);
-    }
-
-    long computeUncoveredDeficit() {
         long deficit = state.solvency.deficit;
         return Math.max(
                 Math.max(0, deficit - state.fund.cash), Math.min(deficit, sumValues(claimsByAccount)) - reserve);
@@ -100,25 +96,14 @@ final class Insurance {
         }
         long amount = Math.abs(change);
         long weightSum = sumValues(weights);
-        long remainder = 0;
         for (Map.Entry<Integer, Long> weight : weights.entrySet()) {
             long part =
                     divideFloor(multiply(amount, weight.getValue()), weightSum).longValueExact();
-            remainder += change < 0 ? Math.max(0, part - getCharge(weight.getKey())) : 0;
             chargeMarket(weight.getKey(), Long.signum(change) * part);
             amount -= part;
             weightSum -= weight.getValue();
         }
-        for (Position position : account.getNonzeroPositions()) {
-            long part = state.hasRules(RulesVersion.V6) ? Math.min(remainder, getCharge(position.market.id)) : 0;
-            chargeMarket(position.market.id, -part);
-            remainder -= part;
-        }
         addToReserve(0);
-    }
-
-    private long getCharge(int marketId) {
-        return getDrawnAmount(marketId) + excessesByMarket.getOrDefault(marketId, 0L);
     }
 
     /** Returns the part of {@code amount} that the fund pays to the account now. */
@@ -127,7 +112,7 @@ final class Insurance {
             return Math.min(amount, state.fund.cash);
         }
         long payment =
-                Math.min(amount, Math.clamp(getClaim(account) - state.staleMarks.computeNotional(account), 0, reserve));
+                state.staleMarks.hasStalePosition(account) ? 0 : Math.min(amount, Math.min(getClaim(account), reserve));
         claimsByAccount.merge(account.id, -payment, Math::addExact);
         reserve -= payment;
         return payment;

@@ -54,9 +54,6 @@ final class Market {
     long markSourceTimeMs;
     long outageEndTimeMs;
 
-    /** The indexes since the last report at which no mark was stale, if that was not the last one. */
-    final NavigableSet<Long> recentIndexesTicks = new TreeSet<>();
-
     int listingNumber;
     int previousMarginPpm;
     long resumeTimeMs;

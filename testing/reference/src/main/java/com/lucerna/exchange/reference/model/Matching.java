@@ -42,6 +42,9 @@ final class Matching {
     private final OrderRegistry registry;
     private final Ledger ledger;
 
+    /** True while a stop fires under rules version 6. */
+    boolean isFiringStop;
+
     Matching(ExchangeState state, EventWriter events, OrderRegistry registry, Ledger ledger) {
         this.state = state;
         this.events = events;
@@ -197,7 +200,8 @@ final class Matching {
                         priceTicks,
                         fillLots,
                         Arithmetic.applyPpmCeil(order.market.computeNotional(priceTicks, fillLots), feePpm),
-                        0));
+                        0,
+                        false));
     }
 
     /** Returns whether the order has lapsed even if an unconfirmed step is wrong. */
@@ -346,20 +350,32 @@ final class Matching {
         }
         boolean isLiquidation = taker.account.isLiquidating;
         if (!isFillAllowed(
-                makerAccount, maker, maker.priceTicks, lots, computeMakerFee(maker, lots, isLiquidation), 0)) {
+                makerAccount, maker, maker.priceTicks, lots, computeMakerFee(maker, lots, isLiquidation), 0, false)) {
             return Step.createRemoval(OrderReason.MARGIN);
         }
         long rebate = Math.max(0, -computeMakerFee(maker, lots, false));
         if (!isLiquidation
                 && !isFillAllowed(
-                        takerAccount, taker, maker.priceTicks, lots, computeTakerFee(taker, maker, lots), rebate)) {
+                        takerAccount,
+                        taker,
+                        maker.priceTicks,
+                        lots,
+                        computeTakerFee(taker, maker, lots),
+                        rebate,
+                        isFiringStop)) {
             return new Step(null, OrderReason.MARGIN, 0);
         }
         return new Step(null, null, lots);
     }
 
     private boolean isFillAllowed(
-            Account account, Order order, long priceTicks, long lots, long fee, long otherPartyRebate) {
+            Account account,
+            Order order,
+            long priceTicks,
+            long lots,
+            long fee,
+            long otherPartyRebate,
+            boolean crossesSpread) {
         Market market = order.market;
         Account filled = account.simulateFill(market, order.side, priceTicks, lots, fee);
         long equity = filled.computeEquity();
@@ -374,7 +390,9 @@ final class Matching {
                     market.computeNotional(priceTicks - getFairTicks(market), Arithmetic.getSign(order.side) * lots);
             if (state.hasRules(RulesVersion.V4)
                     && priceLoss + otherPartyRebate
-                            > (market.isLive(state.steadyMs) ? 0 : (previousMargin - maintenanceMargin) / 10)
+                            > (market.isLive(state.steadyMs) && !crossesSpread
+                                    ? 0
+                                    : (previousMargin - maintenanceMargin) / 10)
                     && !keepsOtherCollateral(account, filled, market)) {
                 return false;
             }

@@ -472,7 +472,7 @@ final class OrderEntry {
     List<Market> findQueueingMarkets() {
         dropSeenPrices();
         return state.markets.values().stream()
-                .filter(market -> market.isLive(state.steadyMs) && !state.awaitsReports())
+                .filter(market -> market.isLive(state.steadyMs) && !state.pausesTriggers())
                 .filter(market -> !market.queuedMarksTicks.isEmpty() || !market.queuedLastPricesTicks.isEmpty())
                 .toList();
     }
@@ -484,7 +484,7 @@ final class OrderEntry {
     /** Returns the orders whose trigger is due, in firing order. */
     List<Order> findDueTriggers() {
         dropSeenPrices();
-        if (state.awaitsReports()) {
+        if (state.pausesTriggers()) {
             return List.of();
         }
         return state.openOrders.values().stream()
@@ -504,7 +504,7 @@ final class OrderEntry {
                         && order.status == OrderStatus.UNTRIGGERED
                         && !order.isDeferred
                         && order.market.isLive(state.steadyMs)
-                        && !state.awaitsReports())
+                        && !state.pausesTriggers())
                 .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
                         .thenComparing(order -> order.followsLastPrice)
                         .thenComparing(order -> order.triggerKind, Comparator.reverseOrder())
@@ -522,7 +522,7 @@ final class OrderEntry {
 
     /** Returns the orders that were deferred in an earlier round, in the order of their retries. */
     List<Order> findRetries() {
-        if (state.awaitsReports()) {
+        if (state.pausesTriggers()) {
             return List.of();
         }
         return state.openOrders.values().stream()
@@ -651,6 +651,13 @@ final class OrderEntry {
     }
 
     private int fireTrigger(Order order) {
+        matching.isFiringStop = state.hasRules(RulesVersion.V6);
+        int stepCount = enterStop(order);
+        matching.isFiringStop = false;
+        return stepCount;
+    }
+
+    private int enterStop(Order order) {
         Optional<OrderReason> lapseReason = registry.findLapseReason(order);
         if (lapseReason.isPresent()) {
             registry.removeOrder(order, lapseReason.get());

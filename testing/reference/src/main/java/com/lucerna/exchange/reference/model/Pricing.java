@@ -82,9 +82,7 @@ final class Pricing {
         boolean wasFresh = market.hasFreshIndex(state.steadyMs);
         long previousMarkTicks = market.markTicks;
         boolean wasStale = state.staleMarks.isStale(market);
-        long indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
-        state.staleMarks.recordIndex(market, indexTicks);
-        market.indexTicks = indexTicks;
+        market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
         market.indexTimeMs = state.steadyMs;
 
         if (market.mode == MarketMode.OPEN

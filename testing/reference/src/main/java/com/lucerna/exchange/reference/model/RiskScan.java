@@ -41,7 +41,6 @@ final class RiskScan {
     private int cursor;
     private int budget;
     private long scanDeficit;
-    private long scanProvisionalDeficit;
     private long scanCount;
     private int scanLevel;
 
@@ -62,9 +61,7 @@ final class RiskScan {
     }
 
     boolean hasPendingWork() {
-        return (phase != Phase.IDLE || state.isScanRequested)
-                && !state.awaitsReports()
-                && (state.hasRules(RulesVersion.V6) || !hasOutdatedOpenInterest());
+        return (phase != Phase.IDLE || state.isScanRequested) && !state.awaitsReports() && !hasOutdatedOpenInterest();
     }
 
     private boolean hasOutdatedOpenInterest() {
@@ -110,15 +107,9 @@ final class RiskScan {
     /** Drops the state that rules version 5 lacks. */
     void returnToVersion5() {
         abandonHaircut();
-        scanProvisionalDeficit = 0;
         haircut.clearMeasurement();
-        haircut.deferredShortfall = 0;
         state.insurance.returnToVersion5();
         state.solvency.clearDriftOffsets();
-        state.solvency.provisionalDeficit = 0;
-        state.solvency.hasDeferredInThisScan = false;
-        state.solvency.hasDeferredInLastScan = false;
-        state.markets.values().forEach(market -> market.recentIndexesTicks.clear());
     }
 
     private void abandonHaircut() {
@@ -157,17 +148,12 @@ final class RiskScan {
         if (phase == Phase.SCANNING) {
             endScanning();
         } else if (phase == Phase.MEASURING) {
-            if (haircut.awaitsMarks()) {
-                phase = haircut.beginPartialCollecting() ? Phase.COLLECTING : Phase.IDLE;
-            } else if (haircut.beginCollecting()) {
+            if (haircut.beginCollecting()) {
                 phase = Phase.COLLECTING;
             } else if (!haircut.selectNextSource()) {
                 phase = Phase.IDLE;
             }
         } else {
-            if (phase == Phase.COLLECTING) {
-                haircut.endCollecting();
-            }
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             scanLevel = state.scanLevels.beginScan();
             state.markets.values().forEach(market -> market.scanFunding = 0);
@@ -181,10 +167,6 @@ final class RiskScan {
         phase = Phase.IDLE;
         state.solvency.deficit = scanDeficit;
         scanDeficit = 0;
-        state.solvency.provisionalDeficit = scanProvisionalDeficit;
-        scanProvisionalDeficit = 0;
-        state.solvency.hasDeferredInLastScan = state.solvency.hasDeferredInThisScan;
-        state.solvency.hasDeferredInThisScan = false;
         haircut.clearMeasurement();
         state.insurance.clearCoveredExcess();
         for (Market market : state.markets.values()) {
@@ -206,9 +188,7 @@ final class RiskScan {
         if (phase == Phase.IDLE && state.insurance.computeShortfall() > 0) {
             state.solvency.beginHold(false);
             phase = Phase.MEASURING;
-        } else if (phase == Phase.IDLE && state.insurance.computeUncoveredDeficit() > 0) {
-            state.solvency.beginHold(false);
-        } else if (phase == Phase.IDLE && !hasOutdatedOpenInterest()) {
+        } else if (phase == Phase.IDLE) {
             state.solvency.endHold();
         }
     }
@@ -284,10 +264,7 @@ final class RiskScan {
             }
             return true;
         }
-        if (state.staleMarks.defersLiquidation(account)) {
-            account.isLiquidating = false;
-            state.solvency.hasDeferredInThisScan = true;
-            countDeficit(account);
+        if (!account.isLiquidating && state.staleMarks.defersLiquidation(account)) {
             return true;
         }
         if (state.hasRules(RulesVersion.V6) && !account.isLiquidating) {
@@ -323,9 +300,6 @@ final class RiskScan {
     private void countDeficit(Account account) {
         if (state.hasRules(RulesVersion.V3)) {
             scanDeficit = Math.min(MAX_TOTAL, Math.addExact(scanDeficit, Math.max(0, -account.computeEquity())));
-            long provisionalDeficit =
-                    Math.clamp(-account.computeEquity(), 0, state.staleMarks.computeNotional(account));
-            scanProvisionalDeficit = Math.min(MAX_TOTAL, Math.addExact(scanProvisionalDeficit, provisionalDeficit));
         }
     }
 

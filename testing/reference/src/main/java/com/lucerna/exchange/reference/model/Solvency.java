@@ -19,12 +19,6 @@ final class Solvency {
     /** The sum of the negative equities that the last scanning phase found. */
     long deficit;
 
-    /** The part of {@link #deficit} that stale marks can explain. */
-    long provisionalDeficit;
-
-    boolean hasDeferredInThisScan;
-    boolean hasDeferredInLastScan;
-
     Solvency(ExchangeState state) {
         this.state = state;
     }
@@ -58,9 +52,7 @@ final class Solvency {
             moveSize = Math.max(moveSize, Math.abs(market.scanDrift));
             marginPpm = Math.min(marginPpm, 200_000);
         }
-        if (hasDeferredInThisScan
-                || hasDeferredInLastScan
-                || moveSize > multiply(market.markTicks, marginPpm, 200).longValueExact()) {
+        if (moveSize > multiply(market.markTicks, marginPpm, 200).longValueExact()) {
             beginHold(true);
         }
         market.drift = Math.clamp(Math.addExact(market.drift, nanoticks), -limit, limit);

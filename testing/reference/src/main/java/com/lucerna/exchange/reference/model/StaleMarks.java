@@ -1,10 +1,7 @@
 package com.lucerna.exchange.reference.model;
 
-import static com.lucerna.exchange.reference.model.Arithmetic.divideFloor;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
-
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.protocol.sbe.MarketMode;
+import java.util.function.ToLongFunction;
 
 /** What an account's positions at stale marks defer, from rules version 6. */
 final class StaleMarks {
@@ -24,63 +21,24 @@ final class StaleMarks {
         return market.isLive(state.steadyMs) && !market.precedesOutageEnd(market.indexTimeMs);
     }
 
-    /** Must precede the update of the index. */
-    void recordIndex(Market market, long indexTicks) {
-        boolean areAllCurrent = state.steadyMs >= state.graceEndTimeMs
-                && state.markets.values().stream()
-                        .allMatch(other ->
-                                other.markTicks == 0 || other.mode == MarketMode.DELISTED || hasCurrentIndex(other));
-        if (areAllCurrent || market.indexTicks == 0 || !state.hasRules(RulesVersion.V6)) {
-            market.recentIndexesTicks.clear();
-            return;
-        }
-        if (market.recentIndexesTicks.isEmpty()) {
-            market.recentIndexesTicks.add(market.indexTicks);
-        }
-        market.recentIndexesTicks.add(indexTicks);
-    }
-
-    long computeNotional(Account account) {
-        return account.getNonzeroPositions().stream()
-                .filter(position -> isStale(position.market))
-                .mapToLong(position -> position.market.computeNotional(
-                        position.market.recentIndexesTicks.stream().reduce(position.market.markTicks, Math::max),
-                        Math.abs(position.lots)))
-                .sum();
+    boolean hasStalePosition(Account account) {
+        return account.getNonzeroPositions().stream().anyMatch(position -> isStale(position.market));
     }
 
     boolean defersLiquidation(Account account) {
-        if (state.steadyMs < state.graceEndTimeMs) {
-            return computeNotional(account) > 0 && account.computeEquity() + computeNotional(account) >= 0;
-        }
-        return account.computeEquity() + computeHedgeCredit(account) >= account.computeMaintenanceMargin();
+        ToLongFunction<Position> notional =
+                position -> position.market.computeNotional(position.market.markTicks, position.lots);
+        ToLongFunction<Position> margin = position -> position.market.computeMargin(position.computeNotional()) / 2;
+        return Long.signum(sumPositions(account, true, notional)) * Long.signum(sumPositions(account, false, notional))
+                        < 0
+                && account.computeEquity() >= sumPositions(account, true, margin)
+                && account.computeEquity() >= sumPositions(account, false, margin);
     }
 
-    private long computeHedgeCredit(Account account) {
-        long staleNet = 0;
-        long currentNet = 0;
-        long indexLoss = 0;
-        for (Position position : account.getNonzeroPositions()) {
-            Market market = position.market;
-            if (isStale(market)) {
-                staleNet += market.computeNotional(market.markTicks, position.lots);
-            } else {
-                currentNet += market.computeNotional(market.markTicks, position.lots);
-                indexLoss += market.recentIndexesTicks.stream()
-                        .mapToLong(ticks -> market.computeNotional(ticks - market.indexTicks, position.lots))
-                        .reduce(0, Math::max);
-            }
-        }
-        long grossNotional = computeNotional(account)
-                + account.getNonzeroPositions().stream()
-                        .filter(position -> !isStale(position.market))
-                        .mapToLong(Position::computeNotional)
-                        .sum();
-        boolean isHedge = (staleNet > 0 && currentNet < 0) || (staleNet < 0 && currentNet > 0);
-        return isHedge
-                ? Math.min(
-                        indexLoss,
-                        divideFloor(multiply(staleNet, staleNet), grossNotional).longValueExact())
-                : 0;
+    private long sumPositions(Account account, boolean isStale, ToLongFunction<Position> term) {
+        return account.getNonzeroPositions().stream()
+                .filter(position -> isStale(position.market) == isStale)
+                .mapToLong(term)
+                .sum();
     }
 }

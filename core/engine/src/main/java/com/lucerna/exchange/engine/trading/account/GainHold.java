@@ -66,11 +66,6 @@ public final class GainHold {
         }
     }
 
-    /** Makes every move begin a hold, because any can bankrupt an account that stays under its margin. */
-    public void recordDeferredLiquidation() {
-        GlobalRecord.DEFERRAL_STAGE.set(global, UNTIL_NEXT_SCAN);
-    }
-
     /** Records that a long lot of a writable market gains {@code nanoticks}. It must precede a change of the mark. */
     public void recordMove(Market market, long nanoticks) {
         long record = market.record;
@@ -82,8 +77,7 @@ public final class GainHold {
         long limit = MarketRecord.MAX_PRICE_TICKS.get(record) * MAX_DRIFT_PER_PRICE_TICK;
         MarketRecord.SCAN_DRIFT.set(record, Math.clamp(MarketRecord.SCAN_DRIFT.get(record) + nanoticks, -limit, limit));
         long drift = Math.clamp(MarketRecord.DRIFT.get(record) + nanoticks, -limit, limit);
-        if (GlobalRecord.DEFERRAL_STAGE.get(global) != 0
-                || (!isActive() && isLargeDrift(market, drift))
+        if ((!isActive() && isLargeDrift(market, drift))
                 || ((isActive() || state.getRules().holdsGainsOnScanDrift())
                         && isLargeDrift(market, MarketRecord.SCAN_DRIFT.get(record)))) {
             holdForNextScan();
@@ -167,10 +161,6 @@ public final class GainHold {
         for (Market market : state.markets.changedMarkets.listMarkets()) {
             market.updateField(MarketRecord.SCAN_DRIFT, 0);
         }
-    }
-
-    public void endScan() {
-        GlobalRecord.DEFERRAL_STAGE.set(global, Math.max(0, GlobalRecord.DEFERRAL_STAGE.get(global) - 1));
     }
 
     /** Ends a scanning phase that left no liquidation blocked and no deficit uncovered. */

@@ -59,15 +59,10 @@ public final class InsuranceFund {
     }
 
     /** Returns the part of the last scan's deficits that the fund lacks or may not pay. */
-    public long getUncoveredDeficit() {
+    public long getShortfall() {
         long deficit = GlobalRecord.DEFICIT.get(global);
         long unreservedClaims = Math.min(deficit, GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global)) - getReserve();
         return Math.max(0, Math.max(deficit - accounts.getCash(Limits.INSURANCE_ACCOUNT_ID), unreservedClaims));
-    }
-
-    /** Returns the part of that which remains whatever the stale marks hide. */
-    public long getShortfall() {
-        return Math.max(0, getUncoveredDeficit() - GlobalRecord.PROVISIONAL_DEFICIT.get(global));
     }
 
     /** Sets the account's claim to its present deficit. It may replace the results of the margin calculator. */
@@ -100,11 +95,11 @@ public final class InsuranceFund {
         if (!state.getRules().capsInsuranceByMarket()) {
             return Math.min(maxAmount, accounts.getCash(Limits.INSURANCE_ACCOUNT_ID));
         }
-        if (maxAmount <= 0) {
+        // The next mark of a stale position can end the deficit, so the cover stays in the reserve until then.
+        if (maxAmount <= 0 || StaleMarks.hasStalePosition(state, account)) {
             return 0;
         }
-        long certainClaim = accounts.getInsuranceClaim(account) - StaleMarks.computeNotional(state, account);
-        long payment = Math.clamp(certainClaim, 0, Math.min(maxAmount, getReserve()));
+        long payment = Math.min(accounts.getInsuranceClaim(account), Math.min(maxAmount, getReserve()));
         addToClaim(account, -payment);
         addToReserve(-payment);
         return payment;
@@ -141,7 +136,6 @@ public final class InsuranceFund {
         long remainingAmount = Math.abs(change);
         long cap = computeCap();
         long drawSum = 0;
-        long remainder = 0;
         for (int marketId = 0; remainingWeight > 0; ) {
             marketId = AccountState.findNextPositionMarketId(account, marketId);
             Market market = state.markets.getMarket(marketId);
@@ -150,35 +144,10 @@ public final class InsuranceFund {
             remainingAmount -= part;
             remainingWeight -= weight;
             market.prepareWrite();
-            remainder += change > 0 ? 0 : Math.max(0, part - computeCharge(market));
             drawSum +=
                     change > 0 ? chargeMarket(market, part, cap, getFreeCash() - drawSum) : -refundMarket(market, part);
         }
-        if (state.getRules().defersStaleDecisions()) {
-            drawSum -= refundRemainder(account, remainder);
-        }
         return drawSum;
-    }
-
-    /** A stale mark's return ends a deficit that another market was charged for. Returns the part that lowers draws. */
-    private long refundRemainder(long account, long amount) {
-        long refundSum = 0;
-        long remainder = amount;
-        for (int marketId = 0;
-                remainder > 0
-                        && (marketId = AccountState.findNextPositionMarketId(account, marketId))
-                                != AccountState.NO_MARKET; ) {
-            Market market = state.markets.getMarket(marketId);
-            long part = Math.min(remainder, computeCharge(market));
-            market.prepareWrite();
-            refundSum += refundMarket(market, part);
-            remainder -= part;
-        }
-        return refundSum;
-    }
-
-    private long computeCharge(Market market) {
-        return MarketRecord.INSURANCE_EXCESS.get(market.record) + getDrawnAmount(market);
     }
 
     /** Returns the part of {@code amount} that the market draws. */

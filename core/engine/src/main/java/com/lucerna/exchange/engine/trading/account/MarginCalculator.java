@@ -35,6 +35,9 @@ public final class MarginCalculator {
     public long equity;
     public long maintenanceMargin;
 
+    /** True during the entry checks and the execution of a stop that fires, and false between them. */
+    public boolean isFiringStop;
+
     private final ExchangeState state;
     private final GainHold hold;
     private final AccountState accounts;
@@ -255,8 +258,13 @@ public final class MarginCalculator {
             long freeChange = equityChange - computeBasisGain(market, newLots - oldLots);
             long rebate = side == trade.takerSide ? Math.max(0, -trade.makerFee) : 0;
             long otherPartyGain = rebate - freeChange - fee;
+            // A stop that cannot cross the spread would leave the position to lose more than the spread.
+            boolean allowsSpread = !isLive
+                    || (isFiringStop
+                            && side == trade.takerSide
+                            && state.getRules().allowsSpreadBesideNonLiveMarkets());
             if (nonLiveNotional > 0
-                    && otherPartyGain > (isLive ? 0 : (oldMargin - newMargin) / 10)
+                    && otherPartyGain > (allowsSpread ? (oldMargin - newMargin) / 10 : 0)
                     && freeEquity + freeChange
                             < computeRequiredEquity(freeEquity, oldMargin - otherMargin, newPositionMargin)) {
                 return false;

@@ -168,7 +168,6 @@ public final class PriceOracle {
         boolean wasFresh = market.hasFreshIndex(nowMs);
         isolatedMargin.releaseCollateral(market);
         boolean wasStale = StaleMarks.isStale(state, market);
-        StaleMarks.recordIndex(state, market, (int) indexTicks);
         MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
         MarketRecord.INDEX_TIME_MS.set(record, nowMs);
         long maxBasisTicks = computeMaxBasisTicks(market);

@@ -319,6 +319,13 @@ public final class Triggers {
             deferOrder(order, market);
             return 0;
         }
+        margin.isFiringStop = true;
+        int stepCount = enterOrder(order, extension, market);
+        margin.isFiringStop = false;
+        return stepCount;
+    }
+
+    private int enterOrder(long order, long extension, Market market) {
         request.setTerms(
                 OrderRecord.ACCOUNT_ID.get(order),
                 OrderRecord.ATTRIBUTES.get(order),

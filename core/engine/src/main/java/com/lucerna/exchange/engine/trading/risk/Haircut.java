@@ -6,10 +6,8 @@ import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.MarginSettings;
-import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.ScanPhases;
-import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
@@ -17,9 +15,6 @@ import com.lucerna.exchange.protocol.Limits;
 
 /** Collects what the insurance fund does not cover from the held gains, in proportion. {@link RiskScan} walks the accounts. */
 final class Haircut {
-    /** A haircut leaves their share to provisional gains above this fraction of both the other gains and the shortfall. */
-    private static final int PROVISIONAL_GAIN_DIVISOR = 16;
-
     private final ExchangeState state;
     private final long global;
     private final PayableGains gains;
@@ -35,25 +30,17 @@ final class Haircut {
     }
 
     /** Counts the equity of an account that the scanning phase has finished with. */
-    void recordEquity(long account, long equity) {
+    void recordEquity(long equity) {
         if (equity < 0 && state.getRules().appliesHaircuts()) {
             addSaturating(GlobalRecord.SCAN_DEFICIT, -equity);
-            addSaturating(
-                    GlobalRecord.SCAN_PROVISIONAL_DEFICIT,
-                    Math.min(-equity, StaleMarks.computeNotional(state, account)));
         }
     }
 
     void endScan() {
         GlobalRecord.DEFICIT.set(global, GlobalRecord.SCAN_DEFICIT.get(global));
         GlobalRecord.SCAN_DEFICIT.set(global, 0);
-        GlobalRecord.PROVISIONAL_DEFICIT.set(global, GlobalRecord.SCAN_PROVISIONAL_DEFICIT.get(global));
-        GlobalRecord.SCAN_PROVISIONAL_DEFICIT.set(global, 0);
         GlobalRecord.GAIN_TOTAL.set(global, 0);
-        GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
         GlobalRecord.HAIRCUT_SOURCE.set(global, PayableGains.GAP_GAINS);
-        GlobalRecord.DEFERRED_SHORTFALL.set(
-                global, Math.min(GlobalRecord.DEFERRED_SHORTFALL.get(global), getShortfall()));
         ledger.getInsuranceFund().clearCoveredExcess();
     }
 
@@ -66,26 +53,14 @@ final class Haircut {
         if (!evaluateGains(account)) {
             return 0;
         }
-        addSaturating(GlobalRecord.GAIN_TOTAL, gains.certainGain);
-        addSaturating(GlobalRecord.PROVISIONAL_GAIN, gains.provisionalGain);
+        addSaturating(GlobalRecord.GAIN_TOTAL, gains.payableGain);
         return gains.cost;
     }
 
     /** Returns the next phase. The exchange pays before the gains of other markets do. */
     int endMeasuring() {
         long gainTotal = GlobalRecord.GAIN_TOTAL.get(global);
-        long provisionalGain = GlobalRecord.PROVISIONAL_GAIN.get(global);
-        if (provisionalGain > Math.max(gainTotal, getShortfall()) / PROVISIONAL_GAIN_DIVISOR) {
-            if (gainTotal == 0 || getUndeferredShortfall() == 0 || OutageGrace.isActive(state)) {
-                return ScanPhases.IDLE;
-            }
-            // Each holder pays what its certain gain covers of its share now, before it can trade that gain away.
-            addSaturating(GlobalRecord.GAIN_TOTAL, provisionalGain);
-            return ScanPhases.COLLECTING;
-        }
-        GlobalRecord.PROVISIONAL_GAIN.set(global, 0);
         if (gainTotal > 0 || (getSource() != PayableGains.GAP_GAINS && collectFromExchange())) {
-            GlobalRecord.DEFERRED_SHORTFALL.set(global, 0);
             return ScanPhases.COLLECTING;
         }
         if (getSource() == PayableGains.ALL_GAINS) {
@@ -95,27 +70,15 @@ final class Haircut {
         return ScanPhases.MEASURING;
     }
 
-    void endCollecting() {
-        if (GlobalRecord.PROVISIONAL_GAIN.get(global) > 0) {
-            GlobalRecord.DEFERRED_SHORTFALL.set(global, getShortfall());
-        }
-    }
-
-    private long getUndeferredShortfall() {
-        return Math.max(0, getShortfall() - GlobalRecord.DEFERRED_SHORTFALL.get(global));
-    }
-
     /** Returns the cost beyond that of a visit. */
     int collectShare(long account) {
         if (!evaluateGains(account)) {
             return 0;
         }
-        long gain = gains.certainGain + (GlobalRecord.PROVISIONAL_GAIN.get(global) > 0 ? gains.provisionalGain : 0);
+        long gain = gains.payableGain;
         long total = Math.max(gain, GlobalRecord.GAIN_TOTAL.get(global));
-        long share = gain == 0 ? 0 : Math.min(gain, Arithmetic.multiplyDivideUp(getUndeferredShortfall(), gain, total));
+        long share = gain == 0 ? 0 : Math.min(gain, Arithmetic.multiplyDivideUp(getShortfall(), gain, total));
         GlobalRecord.GAIN_TOTAL.set(global, total - gain);
-        GlobalRecord.DEFERRED_SHORTFALL.add(global, Math.max(0, share - gains.certainGain));
-        share = Math.min(share, gains.certainGain);
         for (int i = 0; share > 0; i++) {
             long payment = Math.min(share, gains.maxPayments[i]);
             if (payment > 0) {

@@ -11,7 +11,6 @@ import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
-import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 
@@ -34,8 +33,7 @@ final class PayableGains {
     // can pay.
     final long[] payers = new long[EngineLimits.MAX_MARKET_ID + 1];
     final long[] maxPayments = new long[payers.length];
-    long certainGain;
-    long provisionalGain;
+    long payableGain;
     int cost;
 
     private final ExchangeState state;
@@ -45,7 +43,6 @@ final class PayableGains {
     private long gainSum;
     private long sourceSum;
     private long lossSum;
-    private long staleNotional;
 
     PayableGains(ExchangeState state, MarginCalculator margin, GainHold hold) {
         this.state = state;
@@ -58,7 +55,6 @@ final class PayableGains {
         gainSum = 0;
         sourceSum = 0;
         lossSum = 0;
-        staleNotional = 0;
         cost = 0;
         addAccount(holder, source);
         if (state.getRules().ordersHaircutSources()) {
@@ -71,13 +67,10 @@ final class PayableGains {
                 }
             }
         }
-        long netGain = Math.max(0, gainSum - lossSum);
-        certainGain = Math.clamp(netGain - staleNotional, 0, sourceSum);
-        provisionalGain = Math.min(netGain, sourceSum) - certainGain;
+        payableGain = Math.clamp(gainSum - lossSum, 0, sourceSum);
     }
 
     private void addAccount(long account, int source) {
-        staleNotional = addSaturating(staleNotional, StaleMarks.computeNotional(state, account));
         long gain = hold.computeGain(account);
         if (gain == 0) {
             return;
@@ -88,11 +81,11 @@ final class PayableGains {
             lossSum = addSaturating(lossSum, Math.max(0, -gain + Math.min(0, margin.equity)));
             return;
         }
-        long payableGain = Math.clamp(margin.equity, 0, gain);
+        long coveredGain = Math.clamp(margin.equity, 0, gain);
         long maxPayment = source == ALL_GAINS
-                ? payableGain
-                : Math.clamp(computeSourceGain(account, gain, source), 0, payableGain);
-        gainSum = addSaturating(gainSum, payableGain);
+                ? coveredGain
+                : Math.clamp(computeSourceGain(account, gain, source), 0, coveredGain);
+        gainSum = addSaturating(gainSum, coveredGain);
         sourceSum = addSaturating(sourceSum, maxPayment);
         payers[payerCount] = account;
         maxPayments[payerCount++] = maxPayment;

@@ -91,7 +91,10 @@ public final class RiskScan {
         prefetcher = new ScanPrefetcher(state, margin);
     }
 
-    /** Under rules version 5 the whole scan pauses while any position has an outdated mark. */
+    /**
+     * The whole scan pauses while any position has an outdated mark: all accounts share the fund, the haircut and the
+     * deleveraging queues, so the outcome for one depends on the equity of the others.
+     */
     public boolean hasWork() {
         return isInProgressOrRequested() && !OutagePrices.pausesRiskScan(state);
     }
@@ -164,10 +167,6 @@ public final class RiskScan {
         int nextPhase = switch (phase) {
             case SCANNING -> endScanning();
             case MEASURING -> haircut.endMeasuring();
-            case COLLECTING -> {
-                haircut.endCollecting();
-                yield beginScanning();
-            }
             default -> beginScanning();
         };
         GlobalRecord.SCAN_PHASE.set(global, nextPhase);
@@ -201,7 +200,6 @@ public final class RiskScan {
         state.markets.discardDeleveragingQueues();
         GlobalRecord.RANKING_NUMBER.add(global, 1);
         haircut.endScan();
-        hold.endScan();
         modes.delistSettledMarkets();
         for (Market market : state.markets.changedMarkets.listMarkets()) {
             market.updateField(MarketRecord.UNSETTLED_FUNDING, MarketRecord.SCAN_FUNDING.get(market.record));
@@ -216,12 +214,7 @@ public final class RiskScan {
             hold.holdForThisScan();
             return MEASURING;
         }
-        if (ledger.getInsuranceFund().getUncoveredDeficit() > 0) {
-            hold.holdForThisScan();
-        } else if (!OutagePrices.hasOutdatedOpenInterest(state)) {
-            // One hold spans all moves of an outage, so that an account's losses offset its gains.
-            hold.confirmSolvency();
-        }
+        hold.confirmSolvency();
         return IDLE;
     }
 
@@ -230,7 +223,7 @@ public final class RiskScan {
         ledger.getInsuranceFund().updateClaim(account);
         if (positionCount == 0) {
             ledger.payInsurance(account, 0, -AccountRecord.CASH.get(account));
-            haircut.recordEquity(account, AccountRecord.CASH.get(account));
+            haircut.recordEquity(AccountRecord.CASH.get(account));
         } else if (AccountRecord.SETTLED_FUNDING_VERSION.get(account) != state.markets.getFundingVersion()) {
             settleFunding(account);
         }
@@ -241,7 +234,7 @@ public final class RiskScan {
             boolean isBlocked = chargeOrder(liquidator.settlePosition(settledPosition));
             if (isBlocked && state.getRules().countsDeficitOfBlockedSettlement()) {
                 margin.evaluateAccount(account);
-                haircut.recordEquity(account, margin.equity);
+                haircut.recordEquity(margin.equity);
             }
             return isBlocked;
         }
@@ -258,10 +251,8 @@ public final class RiskScan {
             }
             return true;
         }
-        if (StaleMarks.defersLiquidation(state, account, margin.equity, margin.maintenanceMargin)) {
-            endLiquidation(account);
-            hold.recordDeferredLiquidation();
-            haircut.recordEquity(account, margin.equity);
+        if (AccountRecord.IS_LIQUIDATING.get(account) == 0
+                && StaleMarks.defersLiquidation(state, account, margin.equity, margin.maintenanceMargin)) {
             return true;
         }
         if (AccountRecord.IS_LIQUIDATING.get(account) == 0 && state.getRules().firesStopsBeforeLiquidation()) {
@@ -278,7 +269,7 @@ public final class RiskScan {
                 return false;
             }
         }
-        haircut.recordEquity(account, margin.equity);
+        haircut.recordEquity(margin.equity);
         return true;
     }
 
