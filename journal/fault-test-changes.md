@@ -372,20 +372,18 @@ A model tester read these changes. It found the second weaker, and two changes t
 
 ## Stale marks under rules version 6
 
-The change weakened these tests. A model that wrote none of them ran each original under version 6.
+The first fix weakened tests, and a model that wrote none of them restored those as expected failures. Most of that fix [was then undone](outage-prices.md#rules-version-6). Nobody else has read the changes below.
 
-| Original test | Under version 6 | Verdict | Present state |
-| --- | --- | --- | --- |
-| `ReportOrderPropertyTest.orderOfReportsChangesNoBalance` | Fails at seed 0 | A promised outcome, now an [open bug](bugs/r6-stale-01-report-order-changes-balances.md) | Two expected failures, with and without a fund. It passes under version 5. The comparison of losses with empty books is an additional test |
-| `Collusion.checkDeficits`, in three searches of `CollusionTest` | All three fail | A promised outcome, now an [open bug](bugs/r6-stale-02-deficit-stays-uncovered-during-halt.md) | The check is the original again, in three expected failures. The same searches pass with `checkDeficitsAfterReopening` |
-| `GainHoldScenarioTest.fundKeepsTheCoverOfADeficitWhileItsMarketSettles` | Fails: the fund has 0 instead of 10,000 | The same bug | An expected failure. It passes under version 5, and with a deposited cover. `winnerPaysADeficitWithoutCoverWhenItsMarketSettles` checks the end of its history |
-| `InsuranceCapScenarioTest.deficitInAHaltedMarketIsChargedOnceWhileItsGainsAreHeld` | Fails: no haircut during the halt | The same bug | An expected failure in `ProvisionalDeficitScenarioTest`. Its passing case for version 6 has the same haircut after the opening |
-| `InsuranceCapScenarioTest.returnToRulesVersion4PaysAnOpenClaim` | Fails: the fund pays 500 beyond its cap | The same bug | An expected failure in `ProvisionalDeficitScenarioTest`. It passes from version 5 |
-| `InsuranceCapScenarioTest.depositOfTheDebtorReturnsTheDraw` | Passes | A promised outcome | It runs wholly under each version |
-| `InsuranceCapScenarioTest.gainThatWasSpentOnFeesIsTakenFromTheFeeAccount` | The fund and the haircut are the same, but the winner pays before its fee | Only the pause | Kept for version 5. `ProvisionalDeficitScenarioTest.gainIsCutBeforeItIsSpentOnFeesInAMarketWithoutAPrice` runs its history under version 6 |
-| Six tests of partial fills in `StopAfterOutageScenarioTest` | The stop fills 90 lots at once | Only the pause | Each history runs under both versions, with the same final assertions. Under version 6 the fill must not wait |
-| `StopAfterOutageScenarioTest.retriesAreSlicedAndFollowTheStopOfAnotherAccount` | The retries take 4 batches, as without an outage, instead of 3 | Only the pause | It runs under both versions, and only that count differs |
-| `OutagePriceScenarioTest.marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod` | The hedged account is not bankrupted | Only the pause, whose end was [a bug](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | Kept for version 5. `marketWithoutAPriceProtectsUntilItsReport` runs its history under version 6, with a hedge that holds and one that fails |
+| Test | Change |
+| --- | --- |
+| `Collusion.checkDeficits` in three searches, `GainHoldScenarioTest.fundKeepsTheCoverOfADeficitWhileItsMarketSettles`, `OutagePriceScenarioTest.marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod`, and `InsuranceCapScenarioTest`'s `deficitInAHaltedMarket…`, `gainThatWasSpentOnFees…` and `returnToRulesVersion4PaysAnOpenClaim` | The originals pass under version 6. Their weaker stand-ins and duplicates are removed |
+| `InsuranceCapScenarioTest.depositOfTheDebtorReturnsTheDraw` | Under version 6 the haircut that the fund keeps lowers the draw too, so it expects 0 for 300. A smaller deposit was added, which leaves 300 |
+| `ReportOrderPropertyTest` | The comparison of losses with empty books became one of every account, with books. **Still weaker than under version 5:** with stops it is one expected failure, in place of two |
+| Seven tests of `StopAfterOutageScenarioTest` | They run under both versions, and under version 6 the stop must not wait |
+| The bid that a stop may not take, in that class and `StopRemainderScenarioTest` | It is 97.4 for 97.9, and once 55.7 for 55.9, because a stop now crosses 0.5%. The assertions are the same, and a new test has the exact boundary |
+| `StaleMarkScenarioTest`: `missingPriceOfAnotherMarketDelaysNoLiquidationOrHaircut`, `gainThatAStaleMarkOverstatesIsNotCut` | **Now expected failures**, the second only with a halt |
+| That class: the hedged account's fall of 40%, the liquidation within the grace period, and the draw of a deficit that never existed | **Weaker**, since they asserted the undone rule. The hedge is kept to an exact boundary of 15% and keeps its equity beyond it; the liquidation follows the grace period; the fund's cash is checked, not its draw |
+| That class: the failed hedge, the held gains, the winner's stale position, and the charge to the gap's market | They expect the haircut at once. The failed hedge needs a gap now, since small steps leave no deficit. In one case the fund keeps 120 that the reopening makes unnecessary |
 
 ## Clocks, silent gateways and the registry's journal
 
