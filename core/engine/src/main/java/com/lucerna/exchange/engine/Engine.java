@@ -157,6 +157,9 @@ public interface Engine extends AutoCloseable {
     /** Returns whether key {@code keyId} exists and is revoked. */
     boolean isKeyRevoked(int keyId);
 
+    /** Returns the first key from {@code minKeyId} on, revoked or not, or -1. */
+    int findKeyId(int minKeyId);
+
     /** Returns the first account from {@code minAccountId} on, or -1. */
     int findAccountId(int minAccountId);
 

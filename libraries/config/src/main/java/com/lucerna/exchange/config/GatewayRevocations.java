@@ -3,39 +3,97 @@ package com.lucerna.exchange.config;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * The keys whose revocation a gateway has seen, for a restore after the loss of every log. It is a sparse file with one bit for each
- * key id, so it stays below 8 MiB.
+ * key id, so it stays below 9 MiB. Each block is a disk sector that holds bits, a flag for earlier damage and a checksum, or only zeros.
  */
 public record GatewayRevocations(Path dataDirectory) {
+    private static final int BLOCK_BYTES = 512;
+    private static final int CHECKSUM_OFFSET = BLOCK_BYTES - Integer.BYTES;
+    private static final int DAMAGE_FLAG_OFFSET = CHECKSUM_OFFSET - 1;
+    private static final int IDS_PER_BLOCK = DAMAGE_FLAG_OFFSET * Byte.SIZE;
+
     public void addKeyIds(Collection<Integer> keyIds) throws IOException {
         try (var file = new RandomAccessFile(getFile().toFile(), "rw")) {
             for (int keyId : keyIds) {
-                file.seek(keyId / Byte.SIZE);
-                int bits = Math.max(0, file.read());
-                file.seek(keyId / Byte.SIZE);
-                file.write(bits | (1 << (keyId % Byte.SIZE)));
+                int blockIndex = keyId / IDS_PER_BLOCK;
+                int bitIndex = keyId % IDS_PER_BLOCK;
+                byte[] block = readBlock(file, blockIndex);
+                block[bitIndex / Byte.SIZE] |= (byte) (1 << (bitIndex % Byte.SIZE));
+                ByteBuffer.wrap(block).putInt(CHECKSUM_OFFSET, computeChecksum(block, blockIndex));
+                file.seek((long) blockIndex * BLOCK_BYTES);
+                file.write(block);
             }
             file.getFD().sync();
         }
         DurableFiles.syncDirectory(dataDirectory);
     }
 
+    /** Omits what damage has destroyed. */
     public IntStream listKeyIds() {
-        try {
-            return Files.exists(getFile()) ? BitSet.valueOf(Files.readAllBytes(getFile())).stream() : IntStream.empty();
+        List<byte[]> blocks = readBlocks();
+        return IntStream.range(0, blocks.size())
+                .flatMap(
+                        blockIndex -> BitSet.valueOf(Arrays.copyOf(blocks.get(blockIndex), DAMAGE_FLAG_OFFSET)).stream()
+                                .map(bitIndex -> blockIndex * IDS_PER_BLOCK + bitIndex));
+    }
+
+    /** Returns the ranges of key ids of which {@link #listKeyIds} may omit some, as text. */
+    public List<String> listDamagedRanges() {
+        List<byte[]> blocks = readBlocks();
+        return IntStream.range(0, blocks.size())
+                .filter(blockIndex -> blocks.get(blockIndex)[DAMAGE_FLAG_OFFSET] != 0)
+                .mapToObj(blockIndex -> blockIndex * IDS_PER_BLOCK + " to " + ((blockIndex + 1) * IDS_PER_BLOCK - 1))
+                .toList();
+    }
+
+    private List<byte[]> readBlocks() {
+        if (!Files.exists(getFile())) {
+            return List.of();
+        }
+        try (var file = new RandomAccessFile(getFile().toFile(), "r")) {
+            var blocks = new byte[Math.toIntExact(Math.ceilDiv(file.length(), BLOCK_BYTES))][];
+            for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
+                blocks[blockIndex] = readBlock(file, blockIndex);
+            }
+            return List.of(blocks);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read " + getFile(), exception);
         }
     }
 
-    private Path getFile() {
+    /** Returns a block with only the flag set in place of a damaged one. */
+    private static byte[] readBlock(RandomAccessFile file, int blockIndex) throws IOException {
+        var block = new byte[BLOCK_BYTES];
+        file.seek((long) blockIndex * BLOCK_BYTES);
+        file.readFully(block, 0, Math.clamp(file.length() - file.getFilePointer(), 0, BLOCK_BYTES));
+        var emptyBlock = new byte[BLOCK_BYTES];
+        if (Arrays.equals(block, emptyBlock)
+                || ByteBuffer.wrap(block).getInt(CHECKSUM_OFFSET) == computeChecksum(block, blockIndex)) {
+            return block;
+        }
+        emptyBlock[DAMAGE_FLAG_OFFSET] = 1;
+        return emptyBlock;
+    }
+
+    /** The index detects a block that was written at another offset. */
+    private static int computeChecksum(byte[] block, int blockIndex) {
+        var checksum = new CRC32C();
+        checksum.update(block, 0, CHECKSUM_OFFSET);
+        return (int) checksum.getValue() ^ blockIndex;
+    }
+
+    public Path getFile() {
         return dataDirectory.resolve("revoked-keys");
     }
 }

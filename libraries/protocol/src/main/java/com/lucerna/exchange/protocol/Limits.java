@@ -39,6 +39,9 @@ public final class Limits {
     /** From rules version 6 on, only the engine assigns the ids from here to {@link #LAST_ENGINE_ID}: to sub-accounts and created keys. */
     public static final int FIRST_ENGINE_ID = 16_000_000;
 
+    /** Starts the second half of the ids that owner keys share, each of which takes more of their quota. */
+    public static final int FIRST_SCARCE_ENGINE_ID = 18_000_000;
+
     public static final int LAST_ENGINE_ID = 23_999_999;
 
     /** The registry assigns the account ids from here to {@link #LAST_OWNER_KEY_ID} to owner keys. Each such key has the id of its account. */

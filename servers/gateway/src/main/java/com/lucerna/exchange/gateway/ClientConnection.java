@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,9 @@ final class ClientConnection implements FeedSink {
     /** Derives the key of an id from the master secret that the login proved. */
     @Nullable
     IntFunction<ApiKey> keyDeriver;
+
+    /** Whether a key was revoked before the last restore, which the operators' state may have forgotten. */
+    IntPredicate isKeyRevoked = _ -> false;
 
     int keyId;
     int slot;

@@ -29,6 +29,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,10 +42,8 @@ final class OwnerMessages {
 
     /** Sets each {@code minId} of a message list, so that no id of a history that a restore has lost is used again. */
     static void setMinIds(MutableDirectBuffer buffer, int listOffset, int endOffset, ExchangeHistory history) {
-        // Rules version 6 ignores an id outside the engine's range, and version 5 accepts any above the lost ones.
-        int minKeyId = history.firstEngineKeyId() != 0 ? history.firstEngineKeyId() : history.firstKeyId();
-        int minAccountId =
-                history.firstEngineAccountId() != 0 ? history.firstEngineAccountId() : history.firstAccountId();
+        int minKeyId = selectMinId(history.firstEngineKeyId(), history.firstKeyId());
+        int minAccountId = selectMinId(history.firstEngineAccountId(), history.firstAccountId());
         for (int item = listOffset; item < endOffset; item = MessageList.getNextItemOffset(buffer, item)) {
             int templateId = Messages.getTemplateId(buffer, item + MessageList.LENGTH_BYTES);
             int blockOffset = item + MessageList.LENGTH_BYTES + Messages.HEADER_BYTES;
@@ -63,6 +62,15 @@ final class OwnerMessages {
         }
     }
 
+    /**
+     * Rules version 6 ignores an id outside the engine's range, and version 5 accepts any above the lost ones. A high id in that range,
+     * which the administrator can have caused under earlier rules, would leave owner keys few ids or none.
+     */
+    static int selectMinId(int firstEngineId, int firstId) {
+        int minId = firstEngineId != 0 ? firstEngineId : firstId;
+        return minId < Limits.FIRST_SCARCE_ENGINE_ID ? minId : Math.max(firstId, Limits.LAST_ENGINE_ID + 1);
+    }
+
     /** Returns what the client gets in place of the engine's reply at {@code offset}, or null if it gets that reply. */
     static @Nullable DirectBuffer rewriteReply(ClientConnection client, DirectBuffer buffer, int offset) {
         return switch (Messages.getTemplateId(buffer, offset)) {
@@ -71,7 +79,8 @@ final class OwnerMessages {
                 client.secretSignature == null
                         ? null
                         : answerSecretRequest(client, client.secretSignature, buffer, offset);
-            case OwnerReplyDecoder.TEMPLATE_ID -> ScopesDecoder.read(client.scopes) ? null : selectFees(buffer, offset);
+            case OwnerReplyDecoder.TEMPLATE_ID ->
+                filterOwnerReply(buffer, offset, ScopesDecoder.read(client.scopes), client.isKeyRevoked);
             default -> null;
         };
     }
@@ -96,8 +105,8 @@ final class OwnerMessages {
         return new UnsafeBuffer(writer.getBuffer(), 0, MessageWriter.getMessageLength(reply));
     }
 
-    /** Returns the {@code OwnerReply} at {@code offset} with only its fees, which need no read scope. */
-    private static DirectBuffer selectFees(DirectBuffer buffer, int offset) {
+    /** Returns the {@code OwnerReply} at {@code offset} without the revoked keys. Only its fees need no read scope. */
+    static DirectBuffer filterOwnerReply(DirectBuffer buffer, int offset, boolean mayRead, IntPredicate isKeyRevoked) {
         OwnerReplyDecoder owner = Messages.wrapDecoder(new OwnerReplyDecoder(), buffer, offset);
         var writer = new MessageWriter();
         OwnerReplyEncoder reply =
@@ -108,10 +117,45 @@ final class OwnerMessages {
                 .feeTier(tier.feeTier())
                 .makerFeePpm(tier.makerFeePpm())
                 .takerFeePpm(tier.takerFeePpm()));
-        reply.subAccountsCount(0);
-        reply.keysCount(0);
-        reply.controlsCount(0);
+        if (mayRead) {
+            copyRows(owner, reply, isKeyRevoked);
+        } else {
+            reply.subAccountsCount(0);
+            reply.keysCount(0);
+            reply.controlsCount(0);
+        }
         return new UnsafeBuffer(writer.getBuffer(), 0, MessageWriter.getMessageLength(reply));
+    }
+
+    /** Copies the groups after the fee tiers. The engine takes a key for valid if a restore has lost its revocation. */
+    private static void copyRows(OwnerReplyDecoder owner, OwnerReplyEncoder reply, IntPredicate isKeyRevoked) {
+        int subAccountsOffset = owner.limit();
+        owner.subAccounts().forEach(OwnerReplyDecoder.SubAccountsDecoder::sbeSkip);
+        appendBytes(reply, owner, subAccountsOffset);
+        OwnerReplyDecoder.KeysDecoder keys = owner.keys();
+        OwnerReplyEncoder.KeysEncoder rows = reply.keysCount(keys.count());
+        for (OwnerReplyDecoder.KeysDecoder key : keys) {
+            if (!isKeyRevoked.test(key.keyId())) {
+                int rowLength = OwnerReplyEncoder.KeysEncoder.sbeBlockLength();
+                rows.next();
+                reply.buffer()
+                        .putBytes(
+                                reply.limit() - rowLength,
+                                owner.buffer(),
+                                owner.limit() - key.actingBlockLength(),
+                                rowLength);
+            }
+        }
+        rows.resetCountToIndex();
+        int controlsOffset = owner.limit();
+        owner.controls().forEach(OwnerReplyDecoder.ControlsDecoder::sbeSkip);
+        appendBytes(reply, owner, controlsOffset);
+    }
+
+    /** Appends what {@code owner} has decoded since {@code startOffset}. */
+    private static void appendBytes(OwnerReplyEncoder reply, OwnerReplyDecoder owner, int startOffset) {
+        reply.buffer().putBytes(reply.limit(), owner.buffer(), startOffset, owner.limit() - startOffset);
+        reply.limit(reply.limit() + owner.limit() - startOffset);
     }
 
     /** Keeps the request's signature in {@code client}, and returns the read of the public key that must verify it. */

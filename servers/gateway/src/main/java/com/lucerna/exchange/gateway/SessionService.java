@@ -154,6 +154,7 @@ final class SessionService {
         }
         long loginId = nextLoginId++;
         client.keyId = login.keyId();
+        client.isKeyRevoked = gateway::isRevokedBeforeRestore;
         client.slot = login.slot();
         client.cancelsOnDisconnect = login.cancelOnDisconnect() == Flag.YES;
         client.loginInput = new byte[Messages.HEADER_BYTES + LoginInputEncoder.BLOCK_LENGTH];

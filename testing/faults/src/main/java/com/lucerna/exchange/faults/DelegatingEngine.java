@@ -140,6 +140,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public int findKeyId(int minKeyId) {
+        return delegate.findKeyId(minKeyId);
+    }
+
+    @Override
     public int findAccountId(int minAccountId) {
         return delegate.findAccountId(minAccountId);
     }

@@ -2,7 +2,6 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.MarginWaivers;
@@ -40,6 +39,15 @@ final class BackupBuilder {
     private record EntryRange(long startOrdinal, long endOrdinal) {
         long getEntryCount() {
             return endOrdinal - startOrdinal;
+        }
+    }
+
+    /** This build does not reproduce the registered checkpoint from the source's start. */
+    static final class MismatchException extends IllegalStateException {
+        private static final long serialVersionUID = 1L;
+
+        MismatchException(String message) {
+            super(message);
         }
     }
 
@@ -191,7 +199,7 @@ final class BackupBuilder {
             SnapshotManifest manifest =
                     encoder.finishEncoding(expected.exchangeId()).manifest();
             if (!manifest.getCheckpoint().equals(expected)) {
-                throw new UserInputException(
+                throw new MismatchException(
                         "the source replays to " + manifest.getCheckpoint() + ", but the registry has " + expected);
             }
             files.writeManifest(baseName, manifest);

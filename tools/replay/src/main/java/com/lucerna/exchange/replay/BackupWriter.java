@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the history of an operator that may be running. The backup gets its name only when it is complete. */
@@ -37,6 +38,19 @@ final class BackupWriter {
             Directories.syncDirectory(Objects.requireNonNull(target.getParent()));
             out.println(summary);
         }
+        DataLocation.locateBackup(target, source.generation())
+                .findSourceDamage()
+                .ifPresent(damage -> {
+                    throw new UserInputException(directory
+                            + " was written, but lacks later entries; back up another operator, because " + damage);
+                });
+    }
+
+    /** A write of a running operator that overlaps the scan can look like damage once. */
+    private boolean isDamageLasting(String damage) {
+        try (var history = new RecordedHistory(deployment, source, startEpoch)) {
+            return history.findDamage().equals(Optional.of(damage));
+        }
     }
 
     private String copyHistory(Path directory, PrunableFiles files) {
@@ -50,8 +64,8 @@ final class BackupWriter {
                     history, backup, "backup", OfflineCommand.loadLogSettings(deployment), Long.MAX_VALUE, null);
             source.findHistoryId().ifPresent(backup::saveHistoryId);
             ReceiptFile.copyFiles(source.logDirectory(), backup.logDirectory());
+            history.findDamage().filter(this::isDamageLasting).ifPresent(backup::saveSourceDamage);
             DataLocation.markBackupComplete(directory, history.getExchangeId(), source.generation());
-            OfflineCommand.reportDamage(history, out);
             return "snapshot_epoch="
                     + history.findStartSnapshot().map(StoredSnapshot::getEpoch).orElse(0L) + " last_index="
                     + history.getLog().getLastIndex();

@@ -28,6 +28,8 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
     private static final String BACKUP_FILE_NAME = "backup.toml";
 
     /** In a backup's log directory. Earlier releases would refuse a further key in {@code backup.toml}. */
+    private static final String DAMAGE_FILE_NAME = "backup-damage.toml";
+
     private static final String HISTORY_FILE_NAME = "backup-history.toml";
 
     private static final int BACKUP_FORMAT_VERSION = 1;
@@ -37,6 +39,8 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
     record BackupInfo(int formatVersion, String exchangeId, int generation) {}
 
     record BackupHistory(long historyId) {}
+
+    record SourceDamage(String description) {}
 
     static DataLocation resolveSource(Deployment deployment, String source) {
         PendingRestore.checkAbsent(deployment);
@@ -91,6 +95,19 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
 
     void saveHistoryId(long historyId) {
         TomlFiles.write(logDirectory.resolve(HISTORY_FILE_NAME), new BackupHistory(historyId));
+    }
+
+    /** Returns why the log of a backup ends before that of its source. */
+    Optional<String> findSourceDamage() {
+        Path file = logDirectory.resolve(DAMAGE_FILE_NAME);
+        return Files.exists(file)
+                ? Optional.of("the source of this backup was damaged: "
+                        + TomlFiles.read(file, SourceDamage.class).description())
+                : Optional.empty();
+    }
+
+    void saveSourceDamage(String description) {
+        TomlFiles.write(logDirectory.resolve(DAMAGE_FILE_NAME), new SourceDamage(description));
     }
 
     static void markBackupComplete(Path directory, String exchangeId, int generation) {

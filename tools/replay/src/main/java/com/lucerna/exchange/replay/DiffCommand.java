@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Names the first difference of two histories. Like diff(1), it exits with 1 if there is one. Damage fails it too. */
+/** Names the first difference of two histories. Like diff(1), it exits with 1 if there is one. Damage and the lack of a shared position fail it too. */
 @Command(
         name = "diff",
         description =
@@ -54,7 +54,11 @@ public final class DiffCommand extends OfflineCommand {
                     DataLocation.resolveSource(deployment, left),
                     DataLocation.resolveSource(deployment, right));
         }
-        return isDifferent ? 1 : 0;
+        if (isDifferent) {
+            return 1;
+        }
+        finder.checkOverlap();
+        return 0;
     }
 
     static boolean compareLocations(DifferenceFinder finder, DataLocation left, DataLocation right) {

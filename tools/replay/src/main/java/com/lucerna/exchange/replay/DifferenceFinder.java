@@ -1,5 +1,6 @@
 package com.lucerna.exchange.replay;
 
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.StateRecord;
 import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import com.lucerna.exchange.replication.snapshot.ChunkDescriptor;
@@ -20,9 +21,18 @@ final class DifferenceFinder {
     private static final int MAX_PRINTED_INPUTS = 50;
 
     private final PrintWriter out;
+    private boolean hasCompared;
 
     DifferenceFinder(PrintWriter out) {
         this.out = out;
+    }
+
+    /** Throws unless an entry or a snapshot was equal on both sides. */
+    void checkOverlap() {
+        if (!hasCompared) {
+            throw new UserInputException(
+                    "nothing was compared: the two sides share no position and no snapshot's epoch");
+        }
     }
 
     /** Compares the steps at the input positions that both sides hold; each supplier returns null at its end. */
@@ -37,6 +47,7 @@ final class DifferenceFinder {
                     return true;
                 }
                 comparedCount++;
+                hasCompared = true;
             }
             left = order <= 0 ? leftSteps.get() : left;
             right = order >= 0 ? rightSteps.get() : right;
@@ -54,6 +65,7 @@ final class DifferenceFinder {
             left.readChunks(leftChunks, (_, _) -> {});
             right.readChunks(rightChunks, (_, _) -> {});
             out.println(label + ": no difference");
+            hasCompared = true;
             return false;
         }
         // The cluster chunk holds the output hash, which almost any difference changes, so the search goes on after it.

@@ -18,11 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +31,9 @@ import org.jspecify.annotations.Nullable;
  * @param failure the exception, or how long the engine has run
  */
 public record FatalEntry(LogAddress address, LogEntry entry, Map<Integer, Integer> keyIdsBySessionId, String failure) {
-    private static final long POLL_INTERVAL_MS = 100;
-
     /**
      * Executes the log after the newest certified snapshot one entry at a time, because a run of entries would not show which one
-     * fails. An engine that loops keeps a daemon thread and its memory until the process ends.
+     * fails.
      */
     public static Optional<FatalEntry> findFatalEntry(Deployment deployment, String operatorName) {
         DataLocation source = DataLocation.resolveSource(deployment, operatorName);
@@ -48,9 +43,14 @@ public record FatalEntry(LogAddress address, LogEntry entry, Map<Integer, Intege
     private static Optional<FatalEntry> replayLog(Deployment deployment, DataLocation source) {
         try (var history = new RecordedHistory(deployment, source, ReplaySource.Provider.NEWEST_EPOCH)) {
             var executing = new AtomicReference<@Nullable FatalEntry>();
-            var replay = new FutureTask<>(() -> executeEntries(history, executing), true);
-            Thread.ofPlatform().name("engine").daemon().start(replay);
-            return awaitFailure(replay, executing);
+            return StallWatchdog.runReplay(progress -> executeEntries(history, executing, progress))
+                    .map(failure -> {
+                        FatalEntry current = executing.get();
+                        if (current == null) {
+                            throw new UserInputException("the replay failed outside the engine: " + failure, failure);
+                        }
+                        return current.withFailure(failure.toString());
+                    });
         }
     }
 
@@ -83,7 +83,8 @@ public record FatalEntry(LogAddress address, LogEntry entry, Map<Integer, Intege
         return keyIdsBySessionId;
     }
 
-    private static void executeEntries(RecordedHistory history, AtomicReference<@Nullable FatalEntry> executing) {
+    private static void executeEntries(
+            RecordedHistory history, AtomicReference<@Nullable FatalEntry> executing, LongConsumer progress) {
         RestoredEpoch start = history.loadStartState();
         try (var machine = new StateMachine(start.cluster().copyState(), start.engine());
                 var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1)) {
@@ -95,32 +96,11 @@ public record FatalEntry(LogAddress address, LogEntry entry, Map<Integer, Intege
                         LogEntry.fromBytes(entry.copyBytes()),
                         findSenderKeyIds(entry, start.engine()),
                         ""));
+                progress.accept(entry.getPosition());
                 machine.applyEntry(entry, output);
+                progress.accept(EngineStallDetector.IDLE);
                 executing.set(null);
             }
         }
-    }
-
-    private static Optional<FatalEntry> awaitFailure(
-            Future<Boolean> replay, AtomicReference<@Nullable FatalEntry> executing) {
-        var stallDetector = new EngineStallDetector();
-        while (!replay.isDone()) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
-            FatalEntry current = executing.get();
-            long index = current == null ? EngineStallDetector.IDLE : current.address.index();
-            stallDetector.recordSample(index, index, System.nanoTime());
-            if (current != null && stallDetector.isStalled()) {
-                return Optional.of(current.withFailure("the engine is stalled"));
-            }
-        }
-        if (replay.state() == Future.State.SUCCESS) {
-            return Optional.empty();
-        }
-        FatalEntry current = executing.get();
-        if (current == null) {
-            throw new UserInputException(
-                    "the replay failed outside the engine: " + replay.exceptionNow(), replay.exceptionNow());
-        }
-        return Optional.of(current.withFailure(replay.exceptionNow().toString()));
     }
 }

@@ -5,6 +5,7 @@ import com.lucerna.exchange.config.GatewayRevocations;
 import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.operator.execution.EngineStallDetector;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.snapshot.RestoredEpoch;
 import com.lucerna.exchange.replication.state.LogEntry;
@@ -24,8 +25,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the key changes that a restore loses: those in the registry, and those that the logs on this host hold after its source. */
@@ -37,7 +40,7 @@ final class LostKeyChanges {
     private int maxEngineKeyId;
 
     /** The last position that was replayed from the current archive, or the source's if that is later. */
-    private long searchedPosition;
+    private volatile long searchedPosition;
 
     LostKeyChanges(KeyChanges registered, long sourcePosition, PrintWriter out) {
         this.sourcePosition = sourcePosition;
@@ -51,9 +54,8 @@ final class LostKeyChanges {
     static Set<Integer> listRecordedKeyIds(Deployment deployment, Engine restored) {
         Set<Integer> keyIds = new HashSet<>();
         var pendingIds = new ArrayDeque<>(new RevocationRecords(deployment).listKeyIds());
-        deployment.loadManifest().listGatewayIds().stream()
-                .map(id -> deployment.getDataDirectory(Deployment.getGatewayName(id)))
-                .flatMapToInt(directory -> new GatewayRevocations(directory).listKeyIds())
+        listGatewayRecords(deployment)
+                .flatMapToInt(GatewayRevocations::listKeyIds)
                 .filter(keyId -> !restored.isKeyRevoked(keyId))
                 .forEach(pendingIds::add);
         for (Integer keyId; (keyId = pendingIds.poll()) != null; ) {
@@ -77,6 +79,10 @@ final class LostKeyChanges {
     /** Adds the result of {@link #listRecordedKeyIds}, and reads the archives and the operators from {@code firstGeneration} on. */
     KeyChanges collectChanges(Deployment deployment, int firstGeneration, Set<Integer> recordedKeyIds) {
         recordedKeyIds.forEach(keyId -> addChange(keyId, /* isRevoked= */ true));
+        listGatewayRecords(deployment)
+                .forEach(records -> records.listDamagedRanges()
+                        .forEach(range -> printWarning(
+                                records.getFile().toString(), "the block of the ids " + range + " is damaged")));
         for (int generation : deployment.listGenerations()) {
             for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
                 DataLocation operator = DataLocation.locateOperator(deployment, generation, id);
@@ -96,7 +102,17 @@ final class LostKeyChanges {
                 searchArchive(name, epoch -> ReplaySource.openProvidedSource(deployment, name, epoch));
             }
         }
+        return copyChanges();
+    }
+
+    /** A replay that was given up as stalled may still run. */
+    private synchronized KeyChanges copyChanges() {
         return new KeyChanges(maxIssuedKeyId, List.copyOf(revokedKeyIds), maxEngineKeyId);
+    }
+
+    private static Stream<GatewayRevocations> listGatewayRecords(Deployment deployment) {
+        return deployment.loadManifest().listGatewayIds().stream()
+                .map(id -> new GatewayRevocations(deployment.getDataDirectory(Deployment.getGatewayName(id))));
     }
 
     /**
@@ -152,7 +168,10 @@ final class LostKeyChanges {
 
     private void searchEntries(ReplaySource source) {
         if (hasLaterEntry(source)) {
-            replayEntries(source);
+            // The log of an operator can end with an input that stopped every engine.
+            StallWatchdog.runReplay(progress -> replayEntries(source, progress)).ifPresent(failure -> {
+                throw new IllegalStateException(failure.getMessage(), failure);
+            });
         }
     }
 
@@ -167,7 +186,7 @@ final class LostKeyChanges {
     }
 
     /** Only the engine can tell a signed command that took effect from one that a trader forged. */
-    private void replayEntries(ReplaySource source) {
+    private void replayEntries(ReplaySource source, LongConsumer progress) {
         RestoredEpoch start = source.loadStartState();
         try (var machine = new StateMachine(start.cluster().copyState(), start.engine())) {
             var outputs = new OutputBuffer(0);
@@ -176,13 +195,17 @@ final class LostKeyChanges {
                 if (entry.getPosition() > sourcePosition) {
                     machine.getEngine().setKeyListener(this::addChange);
                 }
+                progress.accept(entry.getPosition());
                 machine.applyEntry(entry, outputs);
-                searchedPosition = Math.max(searchedPosition, entry.getPosition());
+                progress.accept(EngineStallDetector.IDLE);
+                if (entry.getPosition() > searchedPosition) {
+                    searchedPosition = entry.getPosition();
+                }
             }
         }
     }
 
-    private void addChange(int keyId, boolean isRevoked) {
+    private synchronized void addChange(int keyId, boolean isRevoked) {
         if (Limits.isEngineId(keyId)) {
             maxEngineKeyId = Math.max(maxEngineKeyId, keyId);
         } else {

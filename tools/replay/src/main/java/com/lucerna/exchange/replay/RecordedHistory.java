@@ -39,6 +39,24 @@ final class RecordedHistory implements ReplaySource {
 
     /** Starts after {@code requestedEpoch} (0 is the genesis), as late as possible for {@code NEWEST_EPOCH}, or as early as possible for null. */
     RecordedHistory(Deployment deployment, DataLocation location, @Nullable Long requestedEpoch) {
+        this(deployment, location, requestedEpoch, /* maxPreferredEpoch= */ 0);
+    }
+
+    /**
+     * Starts at the newest intact snapshot up to {@code registered}, because no build may reproduce the results before it. The replay
+     * still meets that checkpoint. Without such a snapshot it starts as early as possible.
+     */
+    static RecordedHistory openForRestore(
+            Deployment deployment, DataLocation location, @Nullable CheckpointCertificate registered) {
+        return new RecordedHistory(
+                deployment,
+                location,
+                null,
+                registered == null ? 0 : registered.checkpoint().epoch());
+    }
+
+    private RecordedHistory(
+            Deployment deployment, DataLocation location, @Nullable Long requestedEpoch, long maxPreferredEpoch) {
         boolean isNewestRequested = requestedEpoch != null && requestedEpoch == Provider.NEWEST_EPOCH;
         Long startEpoch = isNewestRequested ? null : requestedEpoch;
         this.deployment = deployment;
@@ -67,8 +85,13 @@ final class RecordedHistory implements ReplaySource {
                     && !isLogBehind
                     && (!isNewestRequested || snapshots.isEmpty())
                     && (startEpoch == null || startEpoch == 0);
-            startSnapshot = isFromGenesis
-                    ? null
+            StoredSnapshot preferred = listContinuedSnapshots(snapshots.reversed()).stream()
+                    .filter(snapshot -> !isLogBehind && snapshot.getEpoch() <= maxPreferredEpoch)
+                    .filter(StoredSnapshot::verifyChunks)
+                    .findFirst()
+                    .orElse(null);
+            startSnapshot = preferred != null || isFromGenesis
+                    ? preferred
                     : chooseSnapshot(isLogBehind || isNewestRequested ? snapshots.reversed() : snapshots, startEpoch);
         } catch (RuntimeException e) {
             log.close();
@@ -122,7 +145,8 @@ final class RecordedHistory implements ReplaySource {
     @Override
     public Optional<String> findDamage() {
         return Optional.ofNullable(log.getDamage())
-                .map(damage -> "the log is readable only up to index=" + log.getLastIndex() + ": " + damage);
+                .map(damage -> "the log is readable only up to index=" + log.getLastIndex() + ": " + damage)
+                .or(location::findSourceDamage);
     }
 
     @Override
@@ -189,13 +213,17 @@ final class RecordedHistory implements ReplaySource {
                 .toList();
     }
 
-    private StoredSnapshot chooseSnapshot(List<StoredSnapshot> snapshots, @Nullable Long startEpoch) {
+    private List<StoredSnapshot> listContinuedSnapshots(List<StoredSnapshot> snapshots) {
         LogEntry firstEntry = new EntryCursor(log, log.getBaseIndex()).readNextEntry();
         long minPosition = firstEntry == null ? 0 : firstEntry.getPosition() - 1;
-        List<StoredSnapshot> candidates = snapshots.stream()
+        return snapshots.stream()
                 .filter(snapshot -> getOwnAddress(snapshot).index() >= log.getBaseIndex()
                         && snapshot.manifest().getCheckpoint().inputPosition() >= minPosition)
                 .toList();
+    }
+
+    private StoredSnapshot chooseSnapshot(List<StoredSnapshot> snapshots, @Nullable Long startEpoch) {
+        List<StoredSnapshot> candidates = listContinuedSnapshots(snapshots);
         // The last one has no alternative, and its first use reports any damage.
         return candidates.stream()
                 .filter(snapshot -> snapshot.equals(candidates.getLast()) || snapshot.verifyChunks())

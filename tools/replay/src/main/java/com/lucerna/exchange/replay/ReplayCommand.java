@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Replays a recorded log offline. The exit code is 0 only if a checkpoint was reproduced and none differed. */
+/** Replays a recorded log offline. The exit code is 0 only if a checkpoint was reproduced or an entry traced, and none differed. */
 @Command(
         name = "replay",
         description =
@@ -54,6 +54,8 @@ public final class ReplayCommand extends OfflineCommand {
             description = "The threads that execute commands, from 1 to 16. Default: ${DEFAULT-VALUE}.")
     private int threadCount = 1;
 
+    private boolean hasTracedEntry;
+
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
         if (threadCount < 1 || threadCount > Engine.MAX_THREAD_COUNT) {
@@ -71,9 +73,10 @@ public final class ReplayCommand extends OfflineCommand {
             if (report.mismatch() != null) {
                 throw new UserInputException(report.mismatch());
             }
-            if (report.verifiedCount() == 0 && traceFile == null) {
+            if (report.verifiedCount() == 0 && !hasTracedEntry) {
                 throw new UserInputException(
-                        "nothing was verified: the replayed log ends no epoch that has a checkpoint");
+                        "nothing was verified: the replayed log ends no epoch that has a checkpoint"
+                                + (traceFile == null ? "" : ", and has no position to trace"));
             }
             return 0;
         }
@@ -98,6 +101,7 @@ public final class ReplayCommand extends OfflineCommand {
             Replayer.Report report = replayer.replayHistory(lastPosition, (entry, outputs, offset, length) -> {
                 if (trace != null && entry.getPosition() > untracedPosition) {
                     trace.writeStep(entry, outputs, offset, length);
+                    hasTracedEntry = true;
                 }
             });
             adoptedEpoch = report.mismatch() == null

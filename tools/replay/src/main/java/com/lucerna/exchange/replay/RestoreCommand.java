@@ -4,7 +4,6 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
-import com.lucerna.exchange.config.ExchangeHistory.KeyRange;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.PortProbe;
 import com.lucerna.exchange.config.UserInputException;
@@ -12,6 +11,7 @@ import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
+import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RegistryStatus;
@@ -77,6 +77,8 @@ public final class RestoreCommand extends OfflineCommand {
     /** The registry's record, without the keys that the same state has revoked. */
     private KeyChanges registeredKeys = KeyChanges.NONE;
 
+    private List<KeyRanges.IdRange> unusedKeyIds = List.of();
+
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
         Optional<PendingRestore> pending = PendingRestore.findRestore(deployment);
@@ -99,18 +101,40 @@ public final class RestoreCommand extends OfflineCommand {
                 ? ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH)
                 : Optional.of(ContinuedHistory.openSource(deployment, source, null, archiveName));
         if (archive.isPresent()) {
-            restoreEntries(deployment, archive.get(), registered, out);
+            try {
+                restoreEntries(deployment, archive.get(), registered, out);
+            } catch (BackupBuilder.MismatchException e) {
+                restoreArchiveAlone(deployment, e, registered, out);
+            }
             return 0;
         }
         DataLocation location = DataLocation.resolveSource(deployment, source);
-        Replayer.Report report = verifyHistory(deployment, location, out);
+        Replayer.Report report = verifyHistory(deployment, location, registered, out);
         if (report.state().getGeneration() == location.generation()) {
             restoreFiles(deployment, location, report, registered, out);
         } else {
             // The log of a standby or a retired operator has the active cluster's entries at other indexes.
-            restoreEntries(deployment, new RecordedHistory(deployment, location, null), registered, out);
+            restoreEntries(
+                    deployment, RecordedHistory.openForRestore(deployment, location, registered), registered, out);
         }
         return 0;
+    }
+
+    /** No build reproduces the results before an adoption, but the archive has a snapshot after it, and ends at the same entry. */
+    private void restoreArchiveAlone(
+            Deployment deployment,
+            BackupBuilder.MismatchException mismatch,
+            @Nullable CheckpointCertificate registered,
+            PrintWriter out) {
+        if (archiveName == null) {
+            throw mismatch;
+        }
+        out.println("warning: " + mismatch.getMessage() + "; starting at the newest snapshot of " + archiveName);
+        restoreEntries(
+                deployment,
+                ContinuedHistory.openSource(deployment, archiveName, ReplaySource.Provider.NEWEST_EPOCH, null),
+                registered,
+                out);
     }
 
     private String formatArguments() {
@@ -129,7 +153,7 @@ public final class RestoreCommand extends OfflineCommand {
             reportDamage(entries, out);
             DataLocation backup =
                     BackupBuilder.buildBackup(entries, registered, scratch.getPath(), loadLogSettings(deployment));
-            restoreFiles(deployment, backup, verifyHistory(deployment, backup, out), registered, out);
+            restoreFiles(deployment, backup, verifyHistory(deployment, backup, registered, out), registered, out);
         }
     }
 
@@ -169,16 +193,25 @@ public final class RestoreCommand extends OfflineCommand {
         // Hosts that restore the same source derive the same id.
         ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
         long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
-        LogEntry lostAbort;
+        ClusterHistory clusters;
         try (HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
-            lostAbort = LostAbort.findEntry(state, registry.getClusters()).orElse(null);
+            clusters = registry.getClusters();
         }
+        LogEntry lostAbort = LostAbort.findEntry(state, clusters).orElse(null);
         KeyChanges keys = new LostKeyChanges(registeredKeys, state.getPosition(), out)
                 .collectChanges(deployment, cluster.generation(), recordedKeyIds);
         long newId = Objects.requireNonNullElse(historyId, derivedId);
         // Before rules version 6, one sequence of ids runs through the engine's range.
         boolean hasEngineRange = new Rules(state.getRulesVersion()).separatesIdRanges();
         int maxLostKeyId = Math.max(keys.maxIssuedKeyId(), hasEngineRange ? 0 : keys.maxEngineKeyId());
+        int firstEngineKeyId = skipEngineIds(
+                hasEngineRange,
+                previous.firstEngineKeyId(),
+                report.maxEngineKeyId(),
+                keys.maxEngineKeyId(),
+                report.maxKeyId());
+        boolean needsKeyRanges =
+                firstEngineKeyId != 0 || mayHaveLostEngineIds(state.getRulesVersion(), clusters, previous);
         var history = new ExchangeHistory(
                         Deployment.FORMAT_VERSION,
                         newId,
@@ -192,18 +225,12 @@ public final class RestoreCommand extends OfflineCommand {
                                 previous.firstEngineAccountId(),
                                 report.maxEngineAccountId(),
                                 report.maxAccountId()),
-                        skipEngineIds(
-                                hasEngineRange,
-                                previous.firstEngineKeyId(),
-                                report.maxEngineKeyId(),
-                                keys.maxEngineKeyId(),
-                                report.maxKeyId()),
-                        listKeyRanges(
-                                previous,
+                        firstEngineKeyId,
+                        KeyRanges.extendRanges(
+                                previous.keyRanges(),
                                 RegistryComparison.inferHistoryId(location, state.getTimeMs(), previous),
                                 newId,
-                                hasEngineRange,
-                                report.maxEngineKeyId()))
+                                needsKeyRanges ? unusedKeyIds : List.of()))
                 .addRevokedKeyIds(keys.revokedKeyIds());
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
@@ -212,23 +239,13 @@ public final class RestoreCommand extends OfflineCommand {
         }
     }
 
-    /**
-     * Returns the key ranges of the source's history, and one for the engine's ids above {@code maxEngineKeyId}. Owners can have
-     * taken any number of those without a surviving record. The result depends on no host's logs.
-     */
-    static List<KeyRange> listKeyRanges(
-            ExchangeHistory previous,
-            long sourceHistoryId,
-            long newHistoryId,
-            boolean hasEngineRange,
-            int maxEngineKeyId) {
-        List<KeyRange> ranges = new ArrayList<>(previous.keyRanges());
-        ranges.removeIf(range -> range.historyId() > sourceHistoryId);
-        if (hasEngineRange) {
-            ranges.add(new KeyRange(
-                    newHistoryId, Math.max(maxEngineKeyId + 1, Limits.FIRST_ENGINE_ID), Limits.LAST_ENGINE_ID));
-        }
-        return ranges;
+    /** Returns whether the engine may have assigned ids of its range in a history that this restore, or an earlier one, loses. */
+    static boolean mayHaveLostEngineIds(int sourceRulesVersion, ClusterHistory clusters, ExchangeHistory previous) {
+        int pendingVersion = clusters.findPending()
+                .map(record -> record.announcement().rulesVersion())
+                .orElse(sourceRulesVersion);
+        return new Rules(Math.max(sourceRulesVersion, pendingVersion)).separatesIdRanges()
+                || !previous.keyRanges().isEmpty();
     }
 
     /** Returns the first id of the engine's range that no lost history is known to have used, or 0 if none can have used that range. */
@@ -250,6 +267,9 @@ public final class RestoreCommand extends OfflineCommand {
                 + ".");
         out.println("history_id=" + pending.history().historyId() + "; copy " + ExchangeHistory.FILE_NAME
                 + " to every host that does not run this command, and repeat 'lucerna bundle'.");
+        if (!pending.history().keyRanges().isEmpty()) {
+            out.println("Start every server with this release, because an earlier one cannot read that file.");
+        }
         if (pending.history().parseRevokedKeyIds().contains(Limits.ADMIN_KEY_ID)) {
             out.println("Gateways refuse the revoked key " + Limits.ADMIN_KEY_ID
                     + ". If its replacement is lost, remove it from"
@@ -260,14 +280,16 @@ public final class RestoreCommand extends OfflineCommand {
     }
 
     /** A history that ends before a registered checkpoint would hold balances that the vault may have paid out. */
-    private Replayer.Report verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
-        try (var history = new RecordedHistory(deployment, location, null);
+    private Replayer.Report verifyHistory(
+            Deployment deployment, DataLocation location, @Nullable CheckpointCertificate registered, PrintWriter out) {
+        try (var history = RecordedHistory.openForRestore(deployment, location, registered);
                 HttpRegistry registry = HttpRegistry.createClient(deployment).acceptUnconfirmedReads()) {
             reportDamage(history, out);
             Replayer.Report report = new Replayer(history, epoch -> findRegistered(registry, epoch), out)
                     .setFinalStateReader(engine -> {
                         recordedKeyIds = LostKeyChanges.listRecordedKeyIds(deployment, engine);
                         registeredKeys = LostKeyChanges.omitRevokedKeys(registry.readAllKeyChanges(), engine);
+                        unusedKeyIds = KeyRanges.listUnusedIds(engine::findKeyId);
                     })
                     .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});
             if (report.mismatch() != null) {

@@ -47,7 +47,7 @@ final class RestoreStager {
             stageGateway(Deployment.getGatewayName(index), source.generation());
         }
         ClusterConfig cluster = deployment.loadCluster(source.generation());
-        try (var history = new RecordedHistory(deployment, source, null)) {
+        try (var history = RecordedHistory.openForRestore(deployment, source, registered)) {
             List<DataLocation> targets = new ArrayList<>();
             for (int operatorId : operatorIds) {
                 DirectoryOwner owner = describeOwner(cluster, operatorId);

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.operator.service.OutputMark;
 import java.io.IOException;
@@ -94,6 +95,23 @@ class BackupWriterTest {
         writeBackup(source, directory.resolve("backup"));
         assertThat(loadBackup(directory.resolve("backup"), 3).loadOutputMark())
                 .isEqualTo(isKept ? mark : OutputMark.NONE);
+    }
+
+    @Test
+    void failsAndRecordsTheDamageOfItsSource() {
+        DataLocation source = exchange.writeOperator(0, 600, 1);
+        overwriteSecondBlock(Directories.listChildren(source.logDirectory()).stream()
+                .filter(file -> file.getFileName().toString().startsWith("segment-"))
+                .findFirst()
+                .orElseThrow());
+        Path backup = directory.resolve("backup");
+
+        assertThatThrownBy(() -> writeBackup(source, backup)).hasMessageContaining("lacks later entries");
+
+        DataLocation location = DataLocation.resolveSource(exchange.deployment, backup.toString());
+        try (var history = new RecordedHistory(exchange.deployment, location, null)) {
+            assertThat(history.findDamage().orElseThrow()).contains("the source of this backup was damaged");
+        }
     }
 
     private static void overwriteSecondBlock(Path segment) {

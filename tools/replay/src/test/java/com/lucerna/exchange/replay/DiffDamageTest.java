@@ -9,12 +9,25 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DiffDamageTest {
     private final DifferenceFinder finder = new DifferenceFinder(new PrintWriter(Writer.nullWriter()));
+
+    @Test
+    void failsIfTheSidesShareNoPosition(@TempDir Path directory) throws IOException {
+        RecordedExchange exchange = new RecordedExchange(directory.resolve("earlier"));
+        DataLocation earlier = exchange.writeOperator(0, 3);
+        DataLocation later = new RecordedExchange(directory.resolve("later")).writeOperator(5, 8);
+
+        assertThat(DiffCommand.compareLocations(finder, earlier, later)).isFalse();
+        assertThatThrownBy(finder::checkOverlap).hasMessageContaining("nothing was compared");
+        assertThat(DiffCommand.compareLocations(finder, earlier, earlier)).isFalse();
+        finder.checkOverlap();
+    }
 
     @ParameterizedTest(name = "fileNamePattern={0}")
     @CsvSource({"segment-.*, 1030", ".*manifest, 20", ".*chunks, 20"})

@@ -15,15 +15,17 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The source ends at position 4. The scripted archive ends at position 8, and has states at positions 0, 3 and 6. */
@@ -33,10 +35,11 @@ class LostKeyChangesTest {
     @TempDir
     Path directory;
 
-    private final List<Long> replayedPositions = new ArrayList<>();
+    private final List<Long> replayedPositions = new CopyOnWriteArrayList<>();
     private final StringWriter output = new StringWriter();
     private long damagedEpoch = -1;
     private long missingPosition = -1;
+    private long loopingPosition = -1;
 
     @Test
     void replaysTheEntriesBetweenTheSourceAndTheNewestSnapshot() throws IOException {
@@ -63,6 +66,17 @@ class LostKeyChangesTest {
 
         assertThat(replayedPositions).containsExactly(4L, 5L, 7L, 8L);
         assertThat(output.toString()).contains("from position=6 to position=6");
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void reportsAnEntryOnWhichTheEngineLoopsAndContinuesAfterIt() throws IOException {
+        loopingPosition = 5;
+
+        searchArchive();
+
+        assertThat(replayedPositions).containsExactly(4L, 5L, 7L, 8L);
+        assertThat(output.toString()).contains("stalled at position=5");
     }
 
     @Test
@@ -96,11 +110,23 @@ class LostKeyChangesTest {
                             throw new UserInputException("the snapshot of epoch=" + startEpoch + " is damaged");
                         }
                         isStateLoaded.set(true);
-                        yield createState(deployment, startEpoch);
+                        RestoredEpoch start = createState(deployment, startEpoch);
+                        yield new RestoredEpoch(start.address(), start.cluster(), addLoop(start.engine()));
                     }
                     case "openEntries" -> openEntries(startEpoch, isStateLoaded.get());
                     case "close" -> null;
                     default -> throw new AssertionError("unexpected method=" + method);
+                });
+    }
+
+    /** The state machine reads the rules version for each entry. The blocked thread is a daemon. */
+    private Engine addLoop(Engine engine) {
+        return (Engine) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Engine.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("getRulesVersion") && replayedPositions.getLast() == loopingPosition) {
+                        new CountDownLatch(1).await();
+                    }
+                    return method.invoke(engine, arguments);
                 });
     }
 

@@ -40,6 +40,10 @@ final class RecordedExchange {
             .toList();
 
     final Deployment deployment;
+
+    /** The operator's entry at this position has another time than the certified history. */
+    long alteredPosition;
+
     private final Path scratchDirectory;
 
     RecordedExchange(Path directory) throws IOException {
@@ -80,11 +84,11 @@ final class RecordedExchange {
         DirectoryOwner owner = DirectoryOwner.describeOperator(deployment, deployment.loadCluster(1), 0);
         owner.claimDirectory(operator.logDirectory());
         owner.claimDirectory(operator.snapshotDirectory());
-        writeEntries(operator, baseIndex, lastIndex);
+        writeEntries(operator, baseIndex, lastIndex, alteredPosition);
         for (long epoch : snapshotEpochs) {
             try (var scratch = new ScratchDirectory(scratchDirectory)) {
                 DataLocation genesis = DataLocation.locateBackup(scratch.getPath(), 1);
-                writeEntries(genesis, 0, epoch);
+                writeEntries(genesis, 0, epoch, /* alteredPosition= */ 0);
                 CheckpointCertificate certificate = certifyEpoch(epoch);
                 try (var history = new RecordedHistory(deployment, genesis, null)) {
                     DataLocation built =
@@ -145,7 +149,7 @@ final class RecordedExchange {
         }
     }
 
-    private void writeEntries(DataLocation target, long baseIndex, long lastIndex) {
+    private void writeEntries(DataLocation target, long baseIndex, long lastIndex, long alteredPosition) {
         HistoryCopier.writeLog(
                 target,
                 "test",
@@ -153,15 +157,19 @@ final class RecordedExchange {
                 new LogAddress(1, baseIndex, baseIndex == 0 ? 0 : 1),
                 appender -> {
                     for (long position = baseIndex + 1; position <= lastIndex; position++) {
-                        appender.appendEntry(
-                                1, EntryType.APPLICATION, createEntry(position).getBuffer(), 0, LogEntry.HEADER_BYTES);
+                        LogEntry entry = createEntry(position, position * 1000 + (position == alteredPosition ? 1 : 0));
+                        appender.appendEntry(1, EntryType.APPLICATION, entry.getBuffer(), 0, LogEntry.HEADER_BYTES);
                     }
                 });
     }
 
     static LogEntry createEntry(long position) {
+        return createEntry(position, position * 1000);
+    }
+
+    private static LogEntry createEntry(long position, long timeMs) {
         var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
-        LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, position, position * 1000);
+        LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, position, timeMs);
         return new LogEntry().wrap(buffer, 0, LogEntry.HEADER_BYTES);
     }
 }

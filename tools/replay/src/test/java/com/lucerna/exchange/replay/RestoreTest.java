@@ -41,6 +41,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -138,6 +139,82 @@ class RestoreTest {
                 .containsExactly(0L, 0L, 0L, 9L, 9L, 0L);
     }
 
+    @Test
+    void keepsTheSecretsOfAHistoryThatALaterRestoreAbandoned() {
+        int firstId = Limits.FIRST_ENGINE_ID;
+        ExchangeHistory first = saveKeyRanges(ExchangeHistory.ORIGINAL, 0, 7, firstId);
+        ExchangeHistory second = saveKeyRanges(first, 0, 8, firstId + 1);
+        ExchangeHistory third = saveKeyRanges(second, 7, 9, firstId + 2);
+        ExchangeHistory fourth = saveKeyRanges(third, 8, 10, firstId + 2);
+        ExchangeHistory fifth = saveKeyRanges(fourth, 9, 11, firstId + 3);
+
+        assertThat(Stream.of(second, third, fourth, fifth)
+                        .map(history -> IntStream.rangeClosed(firstId, firstId + 4)
+                                .mapToObj(history::getKeyHistoryId)
+                                .toList()))
+                .containsExactly(
+                        List.of(0L, 0L, 8L, 8L, 8L),
+                        List.of(0L, 7L, 7L, 9L, 9L),
+                        List.of(0L, 0L, 8L, 10L, 10L),
+                        List.of(0L, 7L, 7L, 9L, 11L));
+    }
+
+    @Test
+    void derivesNewSecretsBelowAHighIdOfTheAdministrator() {
+        var keyIds = new TreeSet<>(List.of(1, Limits.FIRST_ENGINE_ID, 21_000_000, Limits.FIRST_OWNER_KEY_ID));
+
+        assertThat(KeyRanges.listUnusedIds(keyIds::ceiling))
+                .containsExactly(
+                        new KeyRanges.IdRange(Limits.FIRST_ENGINE_ID + 1, 20_999_999),
+                        new KeyRanges.IdRange(21_000_001, Limits.LAST_ENGINE_ID));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, PENDING, true", "6, ABORTED, false", "5, PENDING, false"})
+    void derivesNewSecretsIfTheLostHistoryCanHaveHandedOffToRulesVersion6(
+            int announcedVersion, ClusterRecord.State announcementState, boolean isExpected) {
+        ClusterDescription cluster = DeploymentIdentities.describeCluster(exchange.deployment.loadCluster(1));
+        var clusters = new ClusterHistory(List.of(
+                new ClusterRecord(new Announcement("test", 1, cluster, announcedVersion, 2), null, announcementState)));
+        ExchangeHistory restored = saveKeyRanges(ExchangeHistory.ORIGINAL, 0, 7, 0);
+
+        assertThat(RestoreCommand.mayHaveLostEngineIds(RulesVersion.V5, clusters, ExchangeHistory.ORIGINAL))
+                .isEqualTo(isExpected);
+        assertThat(RestoreCommand.mayHaveLostEngineIds(RulesVersion.V5, clusters, restored))
+                .isTrue();
+    }
+
+    /** The log before the registered snapshot has another time than the signed history, as a result that no build reproduces would. */
+    @Test
+    void startsAtTheRegisteredSnapshotIfTheEarlierLogDoesNotReproduceIt(@TempDir Path otherDirectory)
+            throws IOException {
+        var otherExchange = new RecordedExchange(otherDirectory);
+        otherExchange.alteredPosition = 2;
+        DataLocation operator = otherExchange.writeOperator(0, 5, 1, 3);
+
+        try (var transaction = new RestoreTransaction(otherExchange.deployment)) {
+            new RestoreStager(otherExchange.deployment, transaction, HISTORY.historyId())
+                    .stageServers(operator, List.of(0), 4, otherExchange.certifyEpoch(4), null);
+            transaction.finishRestore(transaction.commitRestore("operator-1-0", "", HISTORY));
+        }
+
+        assertThat(operator.openSnapshotFiles().listEpochs(SnapshotFiles.MANIFEST))
+                .containsExactly(3L, 4L);
+        assertThat(RecordedExchange.listPositions(operator)).containsExactly(1L, 2L, 3L, 4L, 5L);
+    }
+
+    @Test
+    void startsAtNoSnapshotAfterTheRegisteredOneIfThereIsAnEarlierOne(@TempDir Path otherDirectory) throws IOException {
+        var otherExchange = new RecordedExchange(otherDirectory);
+        DataLocation operator = otherExchange.writeOperator(1, 5, 2, 4);
+
+        try (var history =
+                RecordedHistory.openForRestore(otherExchange.deployment, operator, otherExchange.certifyEpoch(3))) {
+            assertThat(history.findStartSnapshot().map(StoredSnapshot::getEpoch))
+                    .hasValue(2L);
+        }
+    }
+
     /** The source has no history id, like the files built from an archive. The last restore, at time 0, started history 7. */
     @ParameterizedTest(name = "endTimeMs={0}")
     @CsvSource({"-1, 0", "0, 7"})
@@ -164,8 +241,11 @@ class RestoreTest {
                         "",
                         0,
                         0,
-                        RestoreCommand.listKeyRanges(
-                                previous, sourceHistoryId, historyId, /* hasEngineRange= */ true, maxEngineKeyId))
+                        KeyRanges.extendRanges(
+                                previous.keyRanges(),
+                                sourceHistoryId,
+                                historyId,
+                                KeyRanges.listUnusedIds(keyId -> keyId <= maxEngineKeyId ? keyId : -1)))
                 .saveHistory(exchange.deployment);
         return ExchangeHistory.loadHistory(exchange.deployment);
     }

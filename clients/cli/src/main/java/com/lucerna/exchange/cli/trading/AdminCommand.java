@@ -187,6 +187,7 @@ public final class AdminCommand implements Subcommand {
         @Parameters(paramLabel = "KEY")
         private int revokedKeyId;
 
+        private boolean hasRecord;
         private boolean isRecordNew;
 
         @Override
@@ -202,10 +203,10 @@ public final class AdminCommand implements Subcommand {
             return "revoked key " + revokedKeyId;
         }
 
-        /** A rejected revocation must not take effect at a restore. {@code UNKNOWN_KEY} also answers a repeated one. */
+        /** A failed revocation must not take effect at a restore. An earlier record stays, unless that attempt cannot have succeeded either. */
         @Override
-        void handleResult(CommandResult result) {
-            if (isRecordNew && !result.isOk() && result.code() != ResultCode.UNKNOWN_KEY) {
+        void handleFailure(ResultCode code) {
+            if (isRecordNew || (hasRecord && code == ResultCode.SIGNATURE_REQUIRED)) {
                 new RevocationRecords(deploymentOption.loadDeployment()).removeKeyId(revokedKeyId);
             }
         }
@@ -213,6 +214,7 @@ public final class AdminCommand implements Subcommand {
         private void recordRevocation() {
             try {
                 isRecordNew |= new RevocationRecords(deploymentOption.loadDeployment()).addKeyId(revokedKeyId);
+                hasRecord = true;
             } catch (UncheckedIOException exception) {
                 // A leaked key must be revocable from a read-only or full directory too.
                 System.err.println("warning: " + exception.getMessage() + "; repeat this revocation after a restore");

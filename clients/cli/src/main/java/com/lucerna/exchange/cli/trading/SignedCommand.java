@@ -5,7 +5,9 @@ import com.lucerna.exchange.client.AdminSigner;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.Locale;
 
 /** A command that signs administration commands with the administrator's key. */
@@ -26,11 +28,19 @@ abstract class SignedCommand extends ClientCommand {
     @Override
     final int runCommand(ExchangeClient client) {
         AdminSigner signer = DeploymentClients.createAdminSigner(deploymentOption.loadDeployment());
-        CommandResult result = client.administer(() -> planCommands(client), signer);
-        for (int planCount = 1; planCount < MAX_PLAN_COUNT && needsNewPlan(result); planCount++) {
+        CommandResult result;
+        try {
             result = client.administer(() -> planCommands(client), signer);
+            for (int planCount = 1; planCount < MAX_PLAN_COUNT && needsNewPlan(result); planCount++) {
+                result = client.administer(() -> planCommands(client), signer);
+            }
+        } catch (ExchangeException.Refused refusal) {
+            handleFailure(ResultCode.NOT_EXECUTED);
+            throw refusal;
         }
-        handleResult(result);
+        if (!result.isOk()) {
+            handleFailure(result.code());
+        }
         return reportResult(result, successMessage);
     }
 
@@ -43,8 +53,8 @@ abstract class SignedCommand extends ClientCommand {
                 .orElseGet(() -> super.explainRejection(result));
     }
 
-    /** Takes the final result, which a refusal or an unknown outcome does not have. */
-    void handleResult(CommandResult result) {}
+    /** Runs once it is certain that the commands never take effect. {@code code} is {@code NOT_EXECUTED} after a refusal. */
+    void handleFailure(ResultCode code) {}
 
     boolean needsNewPlan(CommandResult result) {
         return false;

@@ -215,6 +215,11 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public int findKeyId(int minKeyId) {
+        return state.sessions.keyIds.findIdFrom(minKeyId);
+    }
+
+    @Override
     public int findAccountId(int minAccountId) {
         int accountId = state.accounts.ids.findIdFrom(minAccountId);
         return MarginSettings.isIsolated(accountId) ? IdSet.NO_ID : accountId;

@@ -14,6 +14,8 @@ import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Issues and revokes API keys, for the administrator and for owners. */
 final class ApiKeys {
@@ -22,6 +24,10 @@ final class ApiKeys {
     private final ExchangeState state;
     private final Connections connections;
     private final PriceOracle oracle;
+
+    /** The present batch's issued key ids, and its revoked ones negated. It is empty between batches. */
+    private final List<Integer> unreportedChanges = new ArrayList<>();
+
     private KeyListener listener = (_, _) -> {};
 
     ApiKeys(ExchangeState state, Connections connections, PriceOracle oracle) {
@@ -32,6 +38,14 @@ final class ApiKeys {
 
     void setListener(KeyListener listener) {
         this.listener = listener;
+    }
+
+    /** Must end each batch. One that throws or loops can be rejected, and so reports nothing. */
+    void reportChanges() {
+        for (int index = 0; index < unreportedChanges.size(); index++) {
+            listener.onKeyChanged(Math.abs(unreportedChanges.get(index)), unreportedChanges.get(index) < 0);
+        }
+        unreportedChanges.clear();
     }
 
     ResultCode issueKey(IssueKeyDecoder command) {
@@ -54,7 +68,7 @@ final class ApiKeys {
         }
         state.sessions.createKey(
                 command.keyId(), command.accountId(), command.scopes().getRaw());
-        listener.onKeyChanged(command.keyId(), false);
+        unreportedChanges.add(command.keyId());
         return ResultCode.OK;
     }
 
@@ -79,7 +93,7 @@ final class ApiKeys {
         long key = state.sessions.createKey(keyId, accountId, scopes);
         KeyRecord.CREATOR_KEY_ID.set(key, SessionRecord.KEY_ID.get(session));
         state.owners.indexKey(key);
-        listener.onKeyChanged(keyId, false);
+        unreportedChanges.add(keyId);
         result.setValue(keyId);
         return ResultCode.OK;
     }
@@ -114,7 +128,7 @@ final class ApiKeys {
         oracle.dropSources(keyId);
         connections.endSessionsOfKey(key);
         connections.reportRevocation(keyId);
-        listener.onKeyChanged(keyId, true);
+        unreportedChanges.add(-keyId);
         // Whoever held the key could read the secrets of the keys that it created.
         for (int createdKeyId : state.owners.listCreatedKeyIds(keyId)) {
             revokeKey(createdKeyId, senderKeyId);

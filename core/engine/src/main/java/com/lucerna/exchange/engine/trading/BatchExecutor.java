@@ -178,6 +178,7 @@ public final class BatchExecutor {
         state.idempotency.freeExpiredEntries(length);
         context.counters.publishSums();
         context.events.flushRecords();
+        keys.reportChanges();
     }
 
     /** See {@link Engine#prefetchBatches}. */

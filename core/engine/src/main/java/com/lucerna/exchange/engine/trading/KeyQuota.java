@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.MemberRecord;
+import com.lucerna.exchange.protocol.Limits;
 
 /** Bounds the key ids that one owner takes, because none is ever reused. It is a token bucket that gains a token each hour. */
 final class KeyQuota {
@@ -9,9 +10,7 @@ final class KeyQuota {
     private static final int CAPACITY = 4_096;
     private static final int OWNER_KEY_CAPACITY = 1_024;
 
-    /** The second half of the ids that owner keys share. At its cost, the faucet's 100,000 owners cannot take all of it at once. */
-    private static final int FIRST_SCARCE_ID = 18_000_000;
-
+    /** At this cost, the faucet's 100,000 owners cannot take all ids from {@link Limits#FIRST_SCARCE_ENGINE_ID} on at once. */
     private static final int SCARCE_ID_COST = 64;
 
     /** Rules version 5 adds no token. */
@@ -25,7 +24,7 @@ final class KeyQuota {
         long member = state.owners.getMember(ownerId);
         if (state.getRules().refillsKeyQuota()) {
             long quotaTimeMs = Math.max(state.getSteadyMs(), MemberRecord.KEY_QUOTA_TIME_MS.get(member))
-                    + TOKEN_MS * (hasOwnerKey && keyId >= FIRST_SCARCE_ID ? SCARCE_ID_COST : 1);
+                    + TOKEN_MS * (hasOwnerKey && keyId >= Limits.FIRST_SCARCE_ENGINE_ID ? SCARCE_ID_COST : 1);
             if (quotaTimeMs - state.getSteadyMs() > TOKEN_MS * (hasOwnerKey ? OWNER_KEY_CAPACITY : CAPACITY)) {
                 return false;
             }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.Node;
@@ -38,6 +39,10 @@ final class RecordedRevocationTest extends RunbookFixture {
         Path backup = directory.resolve("backup");
         runCommand("backup", cluster.waitForLeader().getName(), backup).expectSuccess();
         runCommand("admin", "revoke-key", MANAGER_KEY_ID).expectSuccess();
+        // The record of an earlier attempt with an unknown outcome.
+        new RevocationRecords(exchange.getDeployment()).addKeyId(protectedKeyId);
+        assertThat(runCommand("admin", "revoke-key", MANAGER_KEY_ID - 1).output())
+                .contains("UNKNOWN_KEY");
         assertThat(runCommand("admin", "revoke-key", protectedKeyId).output()).contains("SIGNATURE_REQUIRED");
         cluster.close();
         cluster.listOperators().forEach(new ProcessFaults(cluster)::wipeDisk);
