@@ -56,6 +56,7 @@ public final class TelemetryServer implements AutoCloseable {
         try {
             boundAddress = (InetSocketAddress) ServerChannels.bindServer(
                             eventLoop,
+                            eventLoop,
                             "status_port",
                             address,
                             quota,

@@ -41,6 +41,7 @@ public final class RegistryServer implements AutoCloseable {
         try {
             boundAddress = (InetSocketAddress) ServerChannels.bindServer(
                             eventLoops,
+                            eventLoops,
                             "the registry's port",
                             address,
                             connections,

@@ -21,10 +21,12 @@ public final class ServerChannels {
     /**
      * Returns the listening channel. A connection counts in {@code quota} until it closes.
      *
+     * @param acceptLoops accepts one connection in each cycle, from a queue without fairness, so it must have no long cycles
      * @param portName the setting that names {@code address}, for the error message
      * @param initializer gets each connection that the quota admits, and its source
      */
     public static Channel bindServer(
+            EventLoopGroup acceptLoops,
             EventLoopGroup eventLoops,
             String portName,
             InetSocketAddress address,
@@ -32,7 +34,7 @@ public final class ServerChannels {
             BiConsumer<Channel, Object> initializer) {
         var portOutput = new OutputLimiter.PortOutput();
         ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoops)
+                .group(acceptLoops, eventLoops)
                 .channel(EpollServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<>() {
                     @Override

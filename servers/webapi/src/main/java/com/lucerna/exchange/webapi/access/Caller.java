@@ -14,6 +14,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -62,6 +63,7 @@ public final class Caller {
             AnonymousCallLimiter anonymousCalls,
             AnonymousCallLimiter newConnections,
             AnonymousCallLimiter signatureChecks,
+            KeyOwners keyOwners,
             InputBudget inputBeforeLogin) {}
 
     public Caller(Policy policy, Channel channel, Object source) {
@@ -158,8 +160,12 @@ public final class Caller {
     }
 
     /** Counts the connection under the first {@code ownerId} other than 0, while {@code isOpen} holds. Any thread may call it. */
-    public synchronized void attachOwner(int ownerId, BooleanSupplier isOpen) {
-        if (ownerId != 0 && !(source instanceof OwnerSource)) {
+    public synchronized void attachOwner(int keyId, int ownerId, BooleanSupplier isOpen) {
+        if (ownerId == 0) {
+            return;
+        }
+        policy.keyOwners().addKey(keyId, ownerId, isOpen);
+        if (!(source instanceof OwnerSource)) {
             source = new OwnerSource(ownerId);
             isSessionOpen = isOpen;
             policy.connections().moveItem(source, channel);
@@ -190,13 +196,18 @@ public final class Caller {
         }
     }
 
-    /** An owner key has a share apart from the keys that it may have to revoke. */
+    /**
+     * Charges the key's owner, because a proxy's connection serves many, or the address if the key has no session. An owner key has a
+     * share apart from the keys that it may have to revoke.
+     */
     private boolean tryChargeSignatureCheck(int keyId) {
         if (freeSignatureCheckCount > 0) {
             freeSignatureCheckCount--;
             return true;
         }
-        return policy.signatureChecks().tryAcquire(List.of(source, Limits.isOwnerKeyId(keyId)), 1);
+        OptionalInt ownerId = policy.keyOwners().findOwnerId(keyId);
+        Object keySource = ownerId.isPresent() ? new OwnerSource(ownerId.getAsInt()) : address;
+        return policy.signatureChecks().tryAcquire(List.of(keySource, Limits.isOwnerKeyId(keyId)), 1);
     }
 
     private void limitOutput(int maxQueuedBytes) {

@@ -134,7 +134,7 @@ public final class WebAccount {
 
     /** Counts a connection under this key's owner, but not its input, because a listen key needs no secret. */
     public void attachListener(Caller caller) {
-        caller.attachOwner(getOwnerId(), feed.isSessionOpen::get);
+        caller.attachOwner(keyId, getOwnerId(), feed.isSessionOpen::get);
     }
 
     /** Returns the account whose budgets this key uses, or 0 unless it is logged in. */

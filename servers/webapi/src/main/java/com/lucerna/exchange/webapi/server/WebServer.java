@@ -26,6 +26,7 @@ public final class WebServer implements AutoCloseable {
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     private final EventLoopGroup streamLoops = EventLoops.createLoops("web-streams", 1);
+    private final EventLoopGroup acceptLoops = EventLoops.createLoops("web-accept", 1);
     private final InetSocketAddress boundAddress;
 
     public WebServer(
@@ -33,8 +34,8 @@ public final class WebServer implements AutoCloseable {
         // Sampling one buffer in 128 records a stack trace, and nothing here keeps a buffer beyond its handler.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
 
-        Channel listener =
-                ServerChannels.bindServer(eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
+        Channel listener = ServerChannels.bindServer(
+                acceptLoops, eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
                     // A handshake runs on the thread of the established connections.
                     if (policy.newConnections().tryAcquire(source, 1)) {
                         addHandlers(channel, tls, api, new Caller(policy, channel, source));
@@ -79,6 +80,7 @@ public final class WebServer implements AutoCloseable {
     @Override
     public void close() {
         channels.close().awaitUninterruptibly();
+        EventLoops.stopLoops(acceptLoops);
         EventLoops.stopLoops(streamLoops);
     }
 }

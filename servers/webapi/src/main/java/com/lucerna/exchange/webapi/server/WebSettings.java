@@ -7,6 +7,7 @@ import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.access.AnonymousCallLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.access.InputBudget;
+import com.lucerna.exchange.webapi.access.KeyOwners;
 import org.agrona.concurrent.EpochClock;
 
 /**
@@ -55,6 +56,7 @@ public record WebSettings(
                 new AnonymousCallLimiter(anonymousCallsPerSecond, clock),
                 new AnonymousCallLimiter(connectionsPerSecond, clock),
                 new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, GUARANTEED_SIGNATURE_CHECKS_PER_SECOND, clock),
+                new KeyOwners(),
                 new InputBudget());
     }
 }

@@ -30,12 +30,13 @@ class CallerTest {
             new AnonymousCallLimiter(100, () -> 1_000),
             new AnonymousCallLimiter(100, () -> 1_000),
             new AnonymousCallLimiter(MAX_SIGNATURE_CHECKS, () -> 1_000),
+            new KeyOwners(),
             new InputBudget());
 
     @Test
     void allKeysOfAnOwnerTakeAtMostHalfOfTheSignatureChecks() {
-        Caller first = createCaller(3);
-        Caller second = createCaller(3);
+        Caller first = createCaller(3, 7, 9, Limits.FIRST_OWNER_KEY_ID);
+        Caller second = createCaller(3, 8);
         for (int count = 0; count < FREE_CHECK_COUNT + MAX_SIGNATURE_CHECKS / 4; count++) {
             assertThat(authenticateKey(first, 7)).isEqualTo(7);
             assertThat(authenticateKey(second, 8)).isEqualTo(8);
@@ -43,10 +44,23 @@ class CallerTest {
 
         assertThatThrownBy(() -> authenticateKey(first, 9)).hasMessageContaining("Too many");
         assertThat(authenticateKey(first, Limits.FIRST_OWNER_KEY_ID)).isEqualTo(Limits.FIRST_OWNER_KEY_ID);
-        Caller stranger = createCaller(4);
+        Caller stranger = createCaller(4, 10);
         for (int count = 0; count <= FREE_CHECK_COUNT; count++) {
             assertThat(authenticateKey(stranger, 10)).isEqualTo(10);
         }
+    }
+
+    @Test
+    void anOwnerDoesNotSpendTheSignatureChecksOfOthersOnItsConnection() {
+        Caller proxy = createCaller(3, 7);
+        proxy.attachOwner(8, 4, () -> true);
+        for (int count = 0; count < FREE_CHECK_COUNT + MAX_SIGNATURE_CHECKS / 2; count++) {
+            authenticateKey(proxy, 7);
+        }
+
+        assertThatThrownBy(() -> authenticateKey(proxy, 7)).hasMessageContaining("Too many");
+        assertThat(authenticateKey(proxy, 8)).isEqualTo(8);
+        assertThat(authenticateKey(proxy, 9)).as("a key without a session").isEqualTo(9);
     }
 
     @Test
@@ -63,7 +77,7 @@ class CallerTest {
         var caller = new Caller(policy, channel, ADDRESS);
         channel.pipeline().addLast(caller.getInput());
         var isSessionOpen = new AtomicBoolean(true);
-        caller.attachOwner(3, isSessionOpen::get);
+        caller.attachOwner(7, 3, isSessionOpen::get);
         caller.attachInputBudget(budget, isSessionOpen::get);
         isSessionOpen.set(!isRevoked);
 
@@ -73,9 +87,11 @@ class CallerTest {
         return !channel.config().isAutoRead();
     }
 
-    private Caller createCaller(int ownerId) {
+    private Caller createCaller(int ownerId, int... keyIds) {
         var caller = new Caller(policy, new EmbeddedChannel(), ADDRESS);
-        caller.attachOwner(ownerId, () -> true);
+        for (int keyId : keyIds) {
+            caller.attachOwner(keyId, ownerId, () -> true);
+        }
         return caller;
     }
 
