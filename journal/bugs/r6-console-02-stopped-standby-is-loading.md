@@ -1,6 +1,6 @@
 # A stopped standby has the stage `LOADING`
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, in a browser against real processes.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `UpgradeStatus` has one stage for a cluster that is down and one that loads.
 
-**Possible fix.** Add a stage, and handle it in the commands that wait during the start of the operators. There was no time to attempt it.
+**Fix.** The stage is `UNREACHABLE` while no majority of the new operators answers. The commands wait in it as in `LOADING`.
 
-**Test.** `StandbyTest.stoppedStandbyIsNotLoading`, an expected failure.
+**Cost.** A script that follows the stage sees one more value while the operators start.
+
+**Test.** `StandbyTest.stoppedStandbyIsNotLoading`.

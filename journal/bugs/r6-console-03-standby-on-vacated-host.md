@@ -1,6 +1,6 @@
 # `upgrade start` on one machine uses a vacated host
 
-State: open.
+State: fixed.
 
 **Found by** two model testers, on real processes.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `Upgrade.listLocalHosts` takes the first hosts of the site layout, which keeps vacated ones.
 
-**Possible fix.** Take the active cluster's hosts, and add others only where the site check needs them. There was no time to attempt it.
+**Fix.** It takes only hosts that have a server, those of the operators first. The active cluster has passed the site check, so they suffice.
 
-**Test.** `StandbyTest.localStandbyAvoidsAVacatedHost`, an expected failure.
+**Cost.** A host that `set-sites` has only prepared needs `--hosts`.
+
+**Test.** `StandbyTest.localStandbyAvoidsAVacatedHost`.

@@ -1,6 +1,6 @@
 # After going back on one machine, `cluster up` starts the wrong release
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** The launcher records a build only for operators, and uses it only until the previous cluster is retired.
 
-**Possible fix.** Record the build of every server. There was no time to attempt it.
+**Fix.** A cluster that starts on another build under earlier rules keeps that build for good. So do the gateways, once it is the only cluster. The registry and the archives run the command's own release.
 
-**Test.** `LocalClusterTest.laterCommandStartsAnOperatorFromTheReleaseThatItWentBackTo`, an expected failure.
+**Cost.** The earlier distribution must stay at its path. The earlier release's `cluster up` still starts its own registry, which cannot be changed, so the manual says to keep using the later release's commands.
+
+**Test.** `LocalClusterTest.laterCommandStartsAnOperatorFromTheReleaseThatItWentBackTo`.

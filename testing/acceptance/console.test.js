@@ -272,7 +272,7 @@ describe("the console", () => {
   addScenario("follows an upgrade, and names the standby in its alarms", async () => {
     await createCluster();
     assert.ok(servers.listNames().includes("operator-2-0"));
-    await expectText("#clusters", /^2 STANDBY LOADING 1 ACTIVE$/);
+    await expectText("#clusters", /^2 STANDBY UNREACHABLE 1 ACTIVE$/);
     await startServers(listOperators(2));
     await expectRow("clusters", 2, /^2 STANDBY READY$/);
     await expectText("#operators", /(operator-2-\d STANDBY .*){3}/);

@@ -54,6 +54,13 @@ public record JavaLauncher(String classPath, String mainClass, List<String> jvmO
         return forClassPath(jar.toAbsolutePath().toString());
     }
 
+    /** Returns a text that differs for another class path, and after a jar on it was replaced. */
+    public String describeBuild() {
+        return Arrays.stream(classPath.split(File.pathSeparator))
+                .map(entry -> entry + "@" + new File(entry).lastModified())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
     public JavaLauncher withMainClass(String className) {
         return new JavaLauncher(classPath, className, jvmOptions);
     }

@@ -1,10 +1,9 @@
 package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.provision.NodeFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -106,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the operators of a generation that was added to the deployment. */
     public void startGeneration(int generation, JavaLauncher launcher) {
-        DurableFiles.replaceFile(getBuildFile(generation), launcher.classPath(), DurableFiles.Access.PUBLIC);
+        new RecordedBuilds(deployment).recordBuild(generation, launcher);
         for (Node node : Node.listOperators(deployment, generation)) {
             setLauncher(node, launcher);
             startNode(node);
@@ -140,27 +139,10 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Until an upgrade has ended, the command that restarts a new operator may belong to the old release. */
     JavaLauncher selectLauncher(Node node) {
-        JavaLauncher launcher = launchers.get(node);
-        if (launcher != null) {
-            return launcher;
-        }
-        if (node.kind() == Node.Kind.OPERATOR
-                && Files.exists(getBuildFile(node.generation()))
-                && listGenerations()
-                        .contains(deployment.loadCluster(node.generation()).sourceGeneration())) {
-            try {
-                return JavaLauncher.forClassPath(Files.readString(getBuildFile(node.generation())));
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        }
-        return JavaLauncher.forThisBuild();
-    }
-
-    private Path getBuildFile(int generation) {
-        return deployment.directory().resolve("run").resolve("cluster-" + generation + ".classpath");
+        return Optional.ofNullable(launchers.get(node))
+                .or(() -> new RecordedBuilds(deployment).findBuild(node, listGenerations()))
+                .orElseGet(JavaLauncher::forThisBuild);
     }
 
     /**
@@ -332,10 +314,17 @@ public final class LocalCluster implements AutoCloseable {
         boolean isAdministrator = Files.exists(deployment.getKeyDirectory(Deployment.ADMINISTRATOR_NAME));
         return listNodes().stream()
                 .filter(node -> Files.exists(deployment.getTlsKeyFile(node.getName()))
-                        || (isAdministrator
+                        ? isAdministrator || !hasMovedAway(node)
+                        : isAdministrator
                                 && !Files.exists(
-                                        deployment.getKeys(node.getName()).getPublicKeysFile())))
+                                        deployment.getKeys(node.getName()).getPublicKeysFile()))
                 .toList();
+    }
+
+    /** A server's old host keeps its files, with the certificate that the move has revoked. */
+    private boolean hasMovedAway(Node node) {
+        return deployment.loadManifest().findMovedHost(node.getName()).isPresent()
+                && NodeFiles.isRevoked(deployment, node.getName());
     }
 
     public Deployment getDeployment() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.sun.net.httpserver.HttpServer;
@@ -166,7 +165,6 @@ class LocalClusterTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ops-06-no-restart-after-going-back", message = "the build after going back")
     void laterCommandStartsAnOperatorFromTheReleaseThatItWentBackTo(@TempDir Path directory) {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
@@ -186,6 +184,9 @@ class LocalClusterTest {
         assertThat(new LocalCluster(deployment, /* isDetached= */ false).selectLauncher(Node.ofOperator(2, 0)))
                 .as("the build after going back")
                 .isEqualTo(distribution);
+        var later = new LocalCluster(deployment, /* isDetached= */ false);
+        assertThat(later.selectLauncher(Node.ofGateway(0))).isEqualTo(distribution);
+        assertThat(later.selectLauncher(Node.REGISTRY)).isEqualTo(JavaLauncher.forThisBuild());
     }
 
     @Test

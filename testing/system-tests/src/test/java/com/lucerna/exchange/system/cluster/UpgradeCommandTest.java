@@ -1,6 +1,7 @@
 package com.lucerna.exchange.system.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.config.Deployment;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
 import com.lucerna.exchange.system.settlement.CommandRun;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,29 @@ final class UpgradeCommandTest {
                 assertThat(isAborted).as("isAborted at %s", exception).isTrue();
             }
             assertThat(upgrade.findActiveGeneration()).isOne();
+        }
+    }
+
+    @Test
+    void repetitionContinuesAnInterruptedRun() {
+        try (var exchange = new TestExchange(directory, EPOCH_LENGTH_MS)) {
+            LocalCluster cluster = exchange.start().getCluster();
+            JavaLauncher build = JavaLauncher.forThisBuild();
+            // Each run ends at the first line of its progress that shows one of these, or a later stage.
+            for (String pattern : List.of("generation.*", ".*: (ANNOUNCED|HANDED_OFF|COMPLETE).*", "Retired.*")) {
+                var run = new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), line -> {
+                    if (line.matches(pattern)) {
+                        throw new CancellationException();
+                    }
+                });
+                assertThatThrownBy(() -> run.upgradeOperators(3, build, RulesVersion.CURRENT))
+                        .isInstanceOf(CancellationException.class);
+            }
+
+            new UpgradeRun(cluster, TestExchange.TIMEOUT, _ -> {}).upgradeOperators(3, build, RulesVersion.CURRENT);
+
+            assertThat(cluster.getDeployment().listGenerations()).containsExactly(1, 2);
+            assertThat(cluster.listGenerations()).containsExactly(2);
         }
     }
 

@@ -7,6 +7,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
+import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.NodeFiles;
@@ -14,10 +15,12 @@ import com.lucerna.exchange.launcher.provision.PendingChanges;
 import com.lucerna.exchange.launcher.provision.PendingChanges.Action;
 import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +37,8 @@ final class RemoveArchiveCommand implements Runnable {
 
     /** The lag from which an archive raises an alarm. */
     private static final long MAX_LAG_MS = 15_000;
+
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
 
     @Mixin
     private final DeploymentOption deploymentOption = new DeploymentOption();
@@ -76,10 +81,41 @@ final class RemoveArchiveCommand implements Runnable {
         boolean isChecked = new PendingChanges(cluster).isStarted(Action.REMOVE_ARCHIVE, removedArchives)
                 && removedArchives.stream().anyMatch(archive -> NodeFiles.isRevoked(deployment, archive.getName()));
         if (archives.size() > removedArchives.size() && !isLossAccepted && !isChecked) {
-            checkHistoryIsCopied(
-                    removedArchives,
-                    StatusClient.createAuthenticated(deployment).readStatuses(archives, StatusClient.COMMAND_TIMEOUT));
+            checkHistoryIsCopied(removedArchives, readCurrentArchives(cluster, removedArchives));
         }
+    }
+
+    /**
+     * Returns the reports of {@code removedArchives}, and of the others that reach the present end of the log. Operators prune what one archive
+     * has, once it is the only one, so any lag of the remaining archive would become a hole.
+     */
+    private static Map<Node, JsonNode> readCurrentArchives(LocalCluster cluster, List<Node> removedArchives) {
+        StatusClient client = StatusClient.createAuthenticated(cluster.getDeployment());
+        List<Node> archives = Node.listArchives(cluster.getDeployment());
+        Map<Node, JsonNode> statuses = client.readStatuses(
+                Stream.concat(cluster.listOperators().stream(), removedArchives.stream())
+                        .toList(),
+                StatusClient.COMMAND_TIMEOUT);
+        long endPosition = statuses.values().stream()
+                .filter(status -> status.path("isActiveCluster").asBoolean(true))
+                .mapToLong(status -> Math.max(
+                        status.path("verifiedPosition").asLong(0),
+                        status.path("archivedPosition").asLong(0)))
+                .max()
+                .orElse(Long.MAX_VALUE);
+        statuses.keySet().retainAll(removedArchives);
+        Waits.pollUntil(CATCH_UP_TIMEOUT, () -> {
+            Map<Node, JsonNode> others = client.readStatuses(
+                    archives.stream()
+                            .filter(node -> !removedArchives.contains(node))
+                            .toList(),
+                    StatusClient.COMMAND_TIMEOUT);
+            boolean hasLaggingArchive = others.values()
+                    .removeIf(status -> status.path("archivedPosition").asLong(0) < endPosition);
+            statuses.putAll(others);
+            return !hasLaggingArchive;
+        });
+        return statuses;
     }
 
     private void removeArchives(LocalCluster cluster, List<Node> removedArchives) {
@@ -115,7 +151,7 @@ final class RemoveArchiveCommand implements Runnable {
                 throw new UserInputException(
                         "no other running archive has all that " + archive.getName()
                                 + (own == null ? ", which does not answer, may have" : " has")
-                                + "; wait until one has copied it, upgrade an archive of an earlier release, whose reports lack a certificate, or repeat with --accept-loss to give that up");
+                                + "; wait until one has copied it and the operators confirm that, upgrade an archive of an earlier release, whose reports lack a certificate, or repeat with --accept-loss to give that up");
             }
         }
     }

@@ -27,20 +27,36 @@ record Confirmations(LocalCluster cluster, StatusClient statusClient, Duration t
     /**
      * Returns the servers that must apply a change of {@code changedNodes} before it takes effect: all operators, the gateways if an
      * operator or a gateway changes, and the replicas if one of those does. One that lacked it could form a quorum with the old server, or recover without the new one.
+     * A cluster that has handed off never serves again, so it confirms only changes of its own operators.
      */
     List<Node> listConfirmers(Collection<Node> changedNodes) {
         List<String> suspendedNames = cluster.getDeployment().loadManifest().suspendedNodes();
         List<Node.Kind> changedKinds = changedNodes.stream().map(Node::kind).toList();
+        int activeGeneration = findActiveGeneration();
         return cluster.listNodes().stream()
                 .filter(node -> !changedNodes.contains(node) && !suspendedNames.contains(node.getName()))
                 .filter(node -> switch (node.kind()) {
-                    case OPERATOR -> true;
+                    case OPERATOR ->
+                        node.generation() >= activeGeneration
+                                || changedNodes.stream().anyMatch(changed -> changed.generation() == node.generation());
                     case GATEWAY ->
                         changedKinds.contains(Node.Kind.OPERATOR) || changedKinds.contains(Node.Kind.GATEWAY);
                     case REGISTRY -> changedKinds.contains(Node.Kind.REGISTRY);
                     case ARCHIVE -> false;
                 })
                 .toList();
+    }
+
+    /** Returns the latest generation that reports that it has taken over, or 0. */
+    private int findActiveGeneration() {
+        List<Node> successors = cluster.listOperators().stream()
+                .filter(node -> node.generation() > cluster.listGenerations().getFirst())
+                .toList();
+        return statusClient.readStatuses(successors, StatusClient.COMMAND_TIMEOUT).entrySet().stream()
+                .filter(entry -> entry.getValue().path("isActiveCluster").asBoolean(false))
+                .mapToInt(entry -> entry.getKey().generation())
+                .max()
+                .orElse(0);
     }
 
     /** Throws unless each of {@code nodes} runs a release that follows the manifest. */
@@ -50,7 +66,7 @@ record Confirmations(LocalCluster cluster, StatusClient statusClient, Duration t
             throw new UserInputException(
                     "nothing was changed, because these servers must confirm the change, but do not answer with their certificates, or run an earlier release: "
                             + String.join(", ", silentNames)
-                            + ". Start or upgrade them, or include them in one 'lucerna cluster move-node'");
+                            + ". Start them, finish the upgrade, such as with 'lucerna cluster restart-gateways', or include them in one 'lucerna cluster move-node'");
         }
     }
 

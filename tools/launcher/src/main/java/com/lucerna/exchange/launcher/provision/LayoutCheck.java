@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The checks of every command that adds, moves, removes or restarts a server. They cover each cluster that is not retired.
@@ -26,13 +27,21 @@ public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readin
 
     /** For the administrator's directory, which has the latest manifest: a server that it suspends is not ready. */
     public LayoutCheck(LocalCluster cluster) {
-        this(
-                cluster,
-                nodes -> cluster.listReadyNodes(
-                        nodes.stream()
-                                .filter(node -> !isSuspended(cluster, node))
-                                .toList(),
-                        StatusClient.COMMAND_TIMEOUT));
+        this(cluster, nodes -> listServingNodes(cluster, nodes));
+    }
+
+    /** An operator that is cut off from its peers has recovered, but knows no leader. */
+    private static List<Node> listServingNodes(LocalCluster cluster, List<Node> nodes) {
+        return cluster.getStatusClient().readStatuses(nodes, StatusClient.COMMAND_TIMEOUT).entrySet().stream()
+                .filter(entry -> !isSuspended(cluster, entry.getKey())
+                        && LocalCluster.isReady(entry.getValue())
+                        && hasLeader(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static boolean hasLeader(JsonNode status) {
+        return status.path("log").path("leaderId").asInt(0) >= 0;
     }
 
     /** Throws unless the servers can lose any one site of {@code layout} after the change, and after a pending removal. */
@@ -66,6 +75,7 @@ public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readin
                                 .map(generation -> Node.listOperators(cluster.getDeployment(), generation)))
                 .filter(group -> !Collections.disjoint(group, stoppedNodes))
                 .forEach(group -> checkReadyCount(group, stoppedNodes, group.size() / 2 + 1, "a majority"));
+        checkPeers(stoppedNodes);
         List<Node> gateways = Node.listGateways(cluster.getDeployment());
         if (gateways.size() > 1
                 && !readinessFilter
@@ -73,6 +83,26 @@ public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readin
                         .isEmpty()) {
             checkReadyCount(gateways, stoppedNodes, 1, "one");
         }
+    }
+
+    /** The other operators can each reach a stopped one, and still lack the links to each other. */
+    private void checkPeers(List<Node> stoppedNodes) {
+        List<Node> operators = stoppedNodes.stream()
+                .filter(node -> node.kind() == Node.Kind.OPERATOR)
+                .toList();
+        cluster.getStatusClient()
+                .readStatuses(operators, StatusClient.COMMAND_TIMEOUT)
+                .forEach((node, status) -> {
+                    if (LocalCluster.isReady(status)
+                            && hasLeader(status)
+                            && !status.path("service")
+                                    .path("hasMajorityOfPeers")
+                                    .asBoolean(true)) {
+                        throw new UserInputException(
+                                "node=" + node.getName()
+                                        + " reports that the other operators could not serve orders without it; repair them or their links first");
+                    }
+                });
     }
 
     /** Throws unless enough gateways remain to exclude {@code removedGateways} and to take over as witnesses. */

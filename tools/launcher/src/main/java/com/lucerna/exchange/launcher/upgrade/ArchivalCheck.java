@@ -3,6 +3,7 @@ package com.lucerna.exchange.launcher.upgrade;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.ArchiveMode;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.replication.state.ArchiveProgress;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.Collection;
@@ -31,6 +32,10 @@ final class ArchivalCheck {
             ArchiveProgress archives = report.archives();
             if (report.generation() > generation && report.isActiveCluster() && archives != null) {
                 successorPosition = Math.min(successorPosition, report.verifiedPosition());
+                // Only the leader is sure to know whether a declaration has ended.
+                if (archives.watermark().mode() == ArchiveMode.LOST && report.role() == OperatorRole.LEADER) {
+                    return true;
+                }
                 if (archives.watermark().mode() != ArchiveMode.NONE
                         && archives.watermark().position() >= successorPosition
                         && hasSecondCopy(archives)) {

@@ -19,7 +19,9 @@ import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.LayoutCheck;
+import com.lucerna.exchange.launcher.provision.PendingChanges;
 import com.lucerna.exchange.launcher.provision.Provisioner;
+import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.AbortRequestEncoder;
@@ -43,6 +45,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The administrator's steps of an upgrade. Each blocks until it is done, and throws {@link UserInputException} if refused. */
 public final class Upgrade {
@@ -103,10 +106,40 @@ public final class Upgrade {
 
     /** Writes the configuration, keys and empty logs of a cluster that will take over from the active one. */
     public ClusterConfig createStandby(List<String> hosts, int rulesVersion) {
-        return createStandby(hosts, rulesVersion, Provisioner.createProvisioner(null));
+        return createStandby(hosts, rulesVersion, Provisioner.createProvisioner(null), () -> {});
     }
 
-    ClusterConfig createStandby(List<String> hosts, int rulesVersion, Provisioner provisioner) {
+    /**
+     * Returns the generation that an interrupted command has created for the same arguments, or else creates it. The caller
+     * {@linkplain PendingUpgrade#recordEnd records its end}.
+     */
+    int createOrFindStandby(List<String> hosts, int rulesVersion, Provisioner provisioner) {
+        return createOrFindStandby(hosts, rulesVersion, provisioner, "hosts=" + hosts);
+    }
+
+    private int createOrFindStandby(List<String> hosts, int rulesVersion, Provisioner provisioner, String options) {
+        String request = options + " rules_version=" + rulesVersion + " adopts_state=" + adoptsState;
+        int generation = PendingUpgrade.findGeneration(cluster, request)
+                .orElseGet(() -> createStandby(
+                                hosts, rulesVersion, provisioner, () -> PendingUpgrade.recordStart(deployment, request))
+                        .generation());
+        DeploymentBuilder.finishNodes(deployment, Node.listOperators(deployment, generation));
+        return generation;
+    }
+
+    /** The same for a cluster on this machine, whose operators it starts. */
+    int startOrFindStandby(int operatorCount, JavaLauncher launcher, int rulesVersion) {
+        int generation = createOrFindStandby(
+                listLocalHosts(operatorCount),
+                rulesVersion,
+                Provisioner.createProvisioner(null),
+                "operator_count=" + operatorCount + " build=" + launcher.describeBuild());
+        cluster.startGeneration(generation, launcher);
+        return generation;
+    }
+
+    private ClusterConfig createStandby(
+            List<String> hosts, int rulesVersion, Provisioner provisioner, Runnable beforeCreation) {
         int activeGeneration = findActiveGeneration();
         checkNoHandoffPending(activeGeneration);
         int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
@@ -120,8 +153,12 @@ public final class Upgrade {
             throw new UserInputException("the state of rulesVersion=" + activeRulesVersion
                     + " cannot be adopted, because its release may not know that handoff");
         }
-        return DeploymentBuilder.addGeneration(
-                deployment, hosts, activeGeneration, rulesVersion, adoptsState, provisioner);
+        return ProvisioningLock.callWithLock(deployment, () -> {
+            new PendingChanges(cluster).checkNoConflict(Node.listOperators(deployment, activeGeneration));
+            beforeCreation.run();
+            return DeploymentBuilder.addGeneration(
+                    deployment, hosts, activeGeneration, rulesVersion, adoptsState, provisioner);
+        });
     }
 
     /** Returns the registry's pending generation, or else its confirmed one. */
@@ -156,11 +193,14 @@ public final class Upgrade {
         return generation;
     }
 
-    /** Spreads the operators evenly over the sites on this machine, if there are any. */
+    /** Spreads the operators evenly over the sites on this machine, if there are any. The layout also has hosts that a move has vacated. */
     List<String> listLocalHosts(int operatorCount) {
         SiteLayout layout = deployment.loadManifest().getSiteLayout();
-        List<String> hosts = layout.chooseHosts(
-                layout.hosts().stream().map(SiteLayout.HostSite::host).toList(), operatorCount);
+        List<String> usedHosts = Stream.concat(cluster.listOperators().stream(), cluster.listNodes().stream())
+                .map(node -> node.getStatusAddress(deployment).getHostString())
+                .filter(host -> layout.findSite(host).isPresent())
+                .toList();
+        List<String> hosts = layout.chooseHosts(usedHosts, operatorCount);
         return IntStream.range(0, operatorCount)
                 .mapToObj(id -> hosts.isEmpty() ? DeploymentPlan.LOOPBACK : hosts.get(id % hosts.size()))
                 .toList();

@@ -8,8 +8,10 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.BundleInstaller;
+import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import java.nio.file.Files;
@@ -46,13 +48,21 @@ public final class UpgradeCommand implements Subcommand {
                     boolean acceptsLoss)
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment).setArchiveStartTimeout(Duration.ofSeconds(timeoutS));
+        SettingsCheck.checkAllTables(cluster.getDeployment());
         boolean isEarlierRelease = build.isEarlierRelease();
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
                 .setAdoptsState(build.adoptsState())
                 .setAcceptsLoss(acceptsLoss)
                 .setRestartsArchives(!isEarlierRelease)
-                .upgradeOperators(
-                        build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
+                .upgradeServers(
+                        build.getOperatorCount(cluster),
+                        build.createLauncher(),
+                        build.getRulesVersion(cluster),
+                        () -> restartServers(cluster, build, isEarlierRelease));
+        System.out.println("Generation " + generation + " is active.");
+    }
+
+    private static void restartServers(LocalCluster cluster, BuildOptions build, boolean isEarlierRelease) {
         var upgrade = new Upgrade(cluster);
         List<Node> gateways = Node.listGateways(cluster.getDeployment());
         if (gateways.size() == 1) {
@@ -68,7 +78,6 @@ public final class UpgradeCommand implements Subcommand {
             upgrade.restartNodes(Node.listRegistryServers(cluster.getDeployment()), build.createLauncher());
             System.out.println("Restarted the registry.");
         }
-        System.out.println("Generation " + generation + " is active.");
     }
 
     @Command(
@@ -91,17 +100,19 @@ public final class UpgradeCommand implements Subcommand {
         if (hosts == null && publicKeys.isPresent()) {
             throw new UserInputException("--public-keys needs --hosts");
         }
-        if (hosts == null) {
-            int generation = upgrade.startStandby(
-                    build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
-            System.out.println("Started generation " + generation + ". Follow it with 'lucerna upgrade status'.");
-        } else {
-            int generation = upgrade.createStandby(
-                            hosts, build.getRulesVersion(cluster), publicKeys.createProvisioner())
-                    .generation();
-            System.out.println("Created generation " + generation + ", and started none of its operators.");
+        int rulesVersion = build.getRulesVersion(cluster);
+        int generation = ProvisioningLock.callWithUpgradeLock(cluster.getDeployment(), () -> {
+            int standbyGeneration = hosts == null
+                    ? upgrade.startOrFindStandby(build.getOperatorCount(cluster), build.createLauncher(), rulesVersion)
+                    : upgrade.createOrFindStandby(hosts, rulesVersion, publicKeys.createProvisioner());
             publicKeys.publishBundles(cluster.getDeployment());
-        }
+            PendingUpgrade.recordEnd(cluster.getDeployment());
+            return standbyGeneration;
+        });
+        System.out.println(
+                hosts == null
+                        ? "Started generation " + generation + ". Follow it with 'lucerna upgrade status'."
+                        : "Created generation " + generation + ", and started none of its operators.");
     }
 
     @Command(name = "status", description = "Show the stage, the lag and the replay rate of the new cluster.")
@@ -204,6 +215,8 @@ public final class UpgradeCommand implements Subcommand {
                 ? upgrade.getStatus(upgrade.findStandbyGeneration()).oldGeneration()
                 : generation;
         upgrade.retire(retired);
+        // The administrator has continued an interrupted upgrade by hand.
+        PendingUpgrade.recordEnd(cluster.getDeployment());
         System.out.println("Retired generation " + retired + ". Stop its operators on other hosts, if it has any.");
         if (Files.isDirectory(Bundle.getDirectory(cluster.getDeployment()))) {
             System.out.println("Give each host its new bundle from " + Bundle.writeBundles(cluster.getDeployment()));

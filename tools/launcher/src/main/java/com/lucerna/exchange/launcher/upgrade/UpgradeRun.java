@@ -1,12 +1,15 @@
 package com.lucerna.exchange.launcher.upgrade;
 
+import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -58,13 +61,27 @@ public final class UpgradeRun {
         return this;
     }
 
-    /** Upgrades to the build of {@code launcher}, and returns the new generation. On a failure both clusters keep running. */
+    /** Upgrades to the build of {@code launcher}, and returns the new generation. On a failure both clusters keep running, and a repetition continues. */
     public int upgradeOperators(int operatorCount, JavaLauncher launcher, int rulesVersion) {
+        return upgradeServers(operatorCount, launcher, rulesVersion, () -> {});
+    }
+
+    /** The same, with {@code restarts} of the other servers as its last step. */
+    int upgradeServers(int operatorCount, JavaLauncher launcher, int rulesVersion, Runnable restarts) {
+        return ProvisioningLock.callWithUpgradeLock(cluster.getDeployment(), () -> {
+            int generation = replaceCluster(operatorCount, launcher, rulesVersion);
+            restarts.run();
+            PendingUpgrade.recordEnd(cluster.getDeployment());
+            return generation;
+        });
+    }
+
+    private int replaceCluster(int operatorCount, JavaLauncher launcher, int rulesVersion) {
         if (!acceptsLoss) {
             new ReturnConsent(cluster, upgrade.findActiveGeneration(), rulesVersion).checkUnneeded();
         }
         FirstArchive.startIfRequired(cluster, upgrade.findActiveGeneration());
-        int generation = upgrade.startStandby(operatorCount, launcher, rulesVersion);
+        int generation = upgrade.startOrFindStandby(operatorCount, launcher, rulesVersion);
         for (int abortCount = 0; !attemptHandoff(generation); ) {
             UpgradeStatus status = upgrade.getStatus(generation);
             if (!status.isAbortedForLag() && ++abortCount == MAX_ABORT_COUNT) {
@@ -94,12 +111,25 @@ public final class UpgradeRun {
     }
 
     private boolean attemptHandoff(int generation) {
-        waitForStatus(
+        // An interrupted run can have announced the handoff, which may also be over.
+        UpgradeStatus awaited = waitForStatus(
                 generation,
-                status -> status.isReadyForAnnouncement()
-                        && status.epoch() > 0
-                        && upgrade.findPendingAnnouncement().isEmpty());
-        long announcementId = upgrade.announceForEarliestEpoch(generation).id();
+                status -> status.isHandedOff()
+                        || status.stage() == UpgradeStatus.Stage.ANNOUNCED
+                        || (status.isReadyForAnnouncement()
+                                && status.epoch() > 0
+                                && upgrade.findPendingAnnouncement().isEmpty()));
+        if (awaited.isHandedOff()) {
+            return true;
+        }
+        Optional<Announcement> announcement = awaited.isReadyForAnnouncement()
+                ? Optional.of(upgrade.announceForEarliestEpoch(generation))
+                : upgrade.findPendingAnnouncement();
+        if (announcement.isEmpty()) {
+            return waitForStatus(generation, status -> status.stage() != UpgradeStatus.Stage.ANNOUNCED)
+                    .isHandedOff();
+        }
+        long announcementId = announcement.get().id();
         boolean isHandedOff = waitForStatus(
                         generation,
                         status -> status.isHandedOff()

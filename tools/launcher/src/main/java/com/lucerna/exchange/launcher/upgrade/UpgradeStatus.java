@@ -39,7 +39,9 @@ public record UpgradeStatus(
     public enum Stage {
         /** No operator of the old cluster answers, and the new one has no leader with a state. */
         UNKNOWN,
-        /** The new cluster has no leader and majority with a state: it is down, or loads a checkpoint. */
+        /** No majority of the new cluster answers: it is stopped, or only starting. */
+        UNREACHABLE,
+        /** The new cluster has no leader and majority with a state: it loads a checkpoint. */
         LOADING,
         CATCHING_UP,
         /** It has caught up, and must now reproduce the digest of one epoch. */
@@ -157,7 +159,10 @@ public record UpgradeStatus(
             return Stage.DIVERGED;
         }
         if (progress == null || progress.importLagMs() < 0) {
-            return blue.isEmpty() ? Stage.UNKNOWN : Stage.LOADING;
+            if (blue.isEmpty()) {
+                return Stage.UNKNOWN;
+            }
+            return 2 * green.size() > standby.operators().size() ? Stage.LOADING : Stage.UNREACHABLE;
         }
         if (!progress.readinessDefects().isEmpty()) {
             // The leader can have its state before the others have loaded theirs.
@@ -271,6 +276,7 @@ public record UpgradeStatus(
             case AWAITING_ARCHIVE ->
                 " (no archive indexes the log yet; add one if there is none, or fills would be lost)";
             case ANNOUNCED, HANDED_OFF, COMPLETE -> handoffEpoch == 0 ? "" : " handoffEpoch=" + handoffEpoch;
+            case UNREACHABLE -> " (no majority of the new operators answers; start them)";
             case UNKNOWN -> " (neither cluster has a leader that answers)";
             case LOADING, DIVERGED, DEGRADED, READY, ABORTED -> "";
         };

@@ -50,6 +50,7 @@ class LayoutCheckTest {
 
     private final List<TelemetryServer> servers = new ArrayList<>();
     private final Set<String> unreadyNames = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> extraFieldsByName = new ConcurrentHashMap<>();
     private boolean hasManifestGauge = true;
 
     @AfterEach
@@ -85,6 +86,46 @@ class LayoutCheckTest {
                 new MoveNodeCommand(),
                 "gateway-0=127.0.0.4 gateway-1=127.0.0.5 gateway-2=127.0.0.6",
                 "but only [] would");
+    }
+
+    @Test
+    void moveLeavesAMajorityOfConnectedOperators() throws IOException {
+        startServers(new LocalCluster(createDeployment(""), true).listNodes());
+
+        extraFieldsByName.put("operator-1-2", ", \"log\": {\"leaderId\": -1}");
+        assertRefused(new MoveNodeCommand(), "operator-1-1=127.0.0.4", "but only [operator-1-0] would");
+
+        extraFieldsByName.clear();
+        extraFieldsByName.put("operator-1-1", ", \"service\": {\"hasMajorityOfPeers\": false}");
+        assertRefused(new MoveNodeCommand(), "operator-1-1=127.0.0.4", "could not serve orders without it");
+    }
+
+    @Test
+    void archiveRemovalNeedsAnArchiveThatHasReachedTheOperators() throws IOException {
+        createDeployment(" --archives 127.0.0.1,127.0.0.2");
+        extraFieldsByName.put("operator-1-0", ", \"isActiveCluster\": true, \"verifiedPosition\": 90");
+        extraFieldsByName.put("archive-1", ", \"archivedPosition\": 89");
+        startServers(List.of(Node.ofArchive(1), Node.ofOperator(1, 0)));
+        assertRefused(new RemoveArchiveCommand(), "archive-0", "no other running archive");
+
+        extraFieldsByName.put("archive-1", ", \"archivedPosition\": 90");
+        runCommand(new RemoveArchiveCommand(), "archive-0");
+
+        assertThat(Deployment.load(directory).listArchiveIds()).containsExactly(1);
+    }
+
+    @Test
+    void clusterThatHasHandedOffNeedNotConfirmAMove() throws IOException {
+        Deployment deployment = createDeployment("");
+        addStandby(deployment, List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), RulesVersion.CURRENT);
+        startServers(Node.listOperators(deployment, 2));
+        assertRefused(new MoveNodeCommand(), "archive-0=127.0.0.4", "operator-1-0, operator-1-1, operator-1-2.");
+
+        extraFieldsByName.put("operator-2-0", ", \"isActiveCluster\": true");
+
+        assertThat(runUntilFirstStart(changes ->
+                        changes.moveNodes(Map.of(Node.ofArchive(0), "127.0.0.4"), Provisioner.createProvisioner(null))))
+                .isInstanceOf(CancellationException.class);
     }
 
     @Test
@@ -256,6 +297,7 @@ class LayoutCheckTest {
                 () -> true,
                 () -> "{\"service\": {}, \"isLeader\": false, \"firstPosition\": 1,"
                         + " \"awaitedServers\": [\"gateway-2\"], \"ready\": "
-                        + !unreadyNames.contains(node.getName()) + "}"));
+                        + !unreadyNames.contains(node.getName()) + extraFieldsByName.getOrDefault(node.getName(), "")
+                        + "}"));
     }
 }

@@ -590,6 +590,22 @@ class BundleTest {
                 .isNull();
     }
 
+    @Test
+    void oldHostNoLongerRunsAMovedServer() {
+        installBundle("gateway-0");
+        generateKeys("new-host", "gateway-0");
+        createGatewayMove("127.0.0.9").recordMoves(_ -> {});
+        new BundleInstaller(directory.resolve("new-host"), readBundle("gateway-0")).installServer(null);
+
+        PublicFiles.writeFiles(
+                directory.resolve("gateway-0"), readBundle("registry").files());
+
+        assertThat(new LocalCluster(loadHost("gateway-0"), true).listLocalNodes())
+                .isEmpty();
+        assertThat(new LocalCluster(loadHost("new-host"), true).listLocalNodes())
+                .containsExactly(Node.ofGateway(0));
+    }
+
     private NodeMoves createGatewayMove(String host) {
         return new NodeMoves(
                 new LocalCluster(loadHost("administrator"), true), Map.of(Node.ofGateway(0), host), provisioner);

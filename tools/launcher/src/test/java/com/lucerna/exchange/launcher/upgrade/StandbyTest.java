@@ -7,7 +7,6 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest.Move;
 import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StandbyTest {
     @Test
-    @ExpectedFailure(bug = "r6-console-02-stopped-standby-is-loading", message = "the stage of a stopped standby")
     void stoppedStandbyIsNotLoading() {
         var operator = new ClusterConfig.OperatorConfig("127.0.0.1", 1, 2, 3, 4, 5, "00".repeat(32));
         var standby = new ClusterConfig(1, 2, 1, RulesVersion.CURRENT, 100, Collections.nCopies(3, operator));
@@ -39,7 +37,6 @@ class StandbyTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-console-03-standby-on-vacated-host", message = "the standby's hosts")
     void localStandbyAvoidsAVacatedHost(@TempDir Path directory) {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 1000));

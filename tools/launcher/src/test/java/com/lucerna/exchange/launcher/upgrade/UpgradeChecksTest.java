@@ -116,6 +116,20 @@ class UpgradeChecksTest {
                 .isTrue();
     }
 
+    @Test
+    void retiresAClusterOnceTheLeaderKnowsThatTheArchivesAreLost() {
+        var check = new ArchivalCheck(1, List.of(0));
+        String report = """
+                {"generation": 2, "role": "FOLLOWER", "isActiveCluster": true, "verifiedPosition": 90,
+                 "archives": {"watermark": {"mode": "LOST", "position": 60}, "slots": []}}
+                """;
+
+        assertThat(check.isArchived(List.of(OperatorReport.fromJson(report)), List.of()))
+                .isFalse();
+        assertThat(check.isArchived(List.of(OperatorReport.fromJson(report.replace("FOLLOWER", "LEADER"))), List.of()))
+                .isTrue();
+    }
+
     private static OperatorReport createOldReport() {
         return OperatorReport.fromJson("""
                 {"generation": 1, "execution": {"isLoaded": true, "position": 50}, "alarms": [],

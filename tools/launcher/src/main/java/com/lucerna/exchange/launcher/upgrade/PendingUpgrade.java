@@ -1,0 +1,41 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.launcher.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalInt;
+
+/**
+ * The contents of {@code pending-upgrade.toml}, which exists from before a command creates a cluster until that command's end.
+ *
+ * @param request all that the command has asked of the cluster; only a repetition with the same continues with {@code generation}
+ */
+public record PendingUpgrade(int generation, String request) {
+    static OptionalInt findGeneration(LocalCluster cluster, String request) {
+        Path file = getFile(cluster.getDeployment());
+        if (!Files.exists(file)) {
+            return OptionalInt.empty();
+        }
+        PendingUpgrade pending = TomlFiles.read(file, PendingUpgrade.class);
+        return pending.request.equals(request) && cluster.listGenerations().getLast() == pending.generation
+                ? OptionalInt.of(pending.generation)
+                : OptionalInt.empty();
+    }
+
+    static void recordStart(Deployment deployment, String request) {
+        TomlFiles.write(
+                getFile(deployment),
+                new PendingUpgrade(deployment.listGenerations().getLast() + 1, request));
+    }
+
+    static void recordEnd(Deployment deployment) {
+        DurableFiles.deleteFile(getFile(deployment));
+    }
+
+    private static Path getFile(Deployment deployment) {
+        return deployment.directory().resolve("pending-upgrade.toml");
+    }
+}
