@@ -418,3 +418,5 @@ Nobody else has read these changes yet.
 - `AbandonedHistoryTest` replaces two tests of `RecoveryTest` that compared the terms of two histories. It checks the released entries after the return. `TestCluster` lets the leader of an abandoned term release nothing.
 
 `ManifestTest.runningServerIgnoresAnEditedOlderForkedOrMissingFile` now also puts back the administrator's copy of the manifest, as a restored backup does. Without that, the next change no longer forks. Its assertions are the same.
+
+The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster that was never started. It expected `LOADING`, which was the bug r6-console-02.
