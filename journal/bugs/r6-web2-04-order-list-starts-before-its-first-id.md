@@ -12,4 +12,6 @@ State: open if `orderId` is the previous order's id plus 1, and otherwise fixed.
 
 **Open.** `orderId=479` still starts with the liquidation, also if 479 is the next order, as in the tester's script on an idle exchange. That call is the same for a client that has not seen it, which would otherwise never get it. The manual says to continue from the last row's id, also a negative one.
 
+**Considered, and not built.** If each forced fill used up an order id, no order after a liquidation could have the previous order's id plus 1. That changes the ids that parallel windows reserve, and leaves the case of a liquidation in the previous order's millisecond.
+
 **Test.** The cases with `orderId=40` of `HistoryCallTest.mergesForcedOrdersIntoEveryPage`. `startsAtAnOrderWhoseIdFollowsThePreviousOrdersId` is expected to fail.

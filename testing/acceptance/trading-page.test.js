@@ -572,6 +572,15 @@ test("takes the saved key on a phone, and names a file that is no key", async ()
   assert.deepEqual(problems, []);
 });
 
+test("learns of the gateways that are added while it is open", async () => {
+  const visitor = await (await browser.newContext({ ignoreHTTPSErrors: true })).newPage();
+  await visitor.clock.install();
+  await visitor.goto(pageUrl);
+  await visitor.locator("#welcome").waitFor({ timeout: 120_000 });
+  await Promise.all([visitor.waitForRequest(/v1\/gateways/, { timeout: 120_000 }), visitor.clock.fastForward(60_000)]);
+  await visitor.close();
+});
+
 test("withdraws and changes keys with a wrong clock, no registry and a pending deposit", async () => {
   const { servers } = JSON.parse(await deployment.run("cluster", "status", "--json").catch((error) => error.stdout));
   process.kill(servers.registry.pid, "SIGKILL");
@@ -592,5 +601,16 @@ test("withdraws and changes keys with a wrong clock, no registry and a pending d
     await waitForText(page, "#requests .failed", /must be a positive number|with at most 6 decimals/);
     await clickButton(page.locator("#requests .failed button"));
   }
+  assert.deepEqual(problems, []);
+});
+
+test("opens an account by its number in a new browser while the registry is down", async () => {
+  const accountId = await page.evaluate(() => localStorage.getItem("accountId"));
+  page = await openPage(1280);
+  await importKeyText(keyFileText);
+  await submitForm("open-account", { accountId: 999_999 });
+  await dismissFailure(/not an unrevoked key/);
+  await completeForm("open-account", { accountId });
+  await waitForText(page, "#orders", /91\.00/);
   assert.deepEqual(problems, []);
 });

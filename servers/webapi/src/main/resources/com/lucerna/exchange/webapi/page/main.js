@@ -1,5 +1,5 @@
 // Starts the page: first what needs no key, and then the owner's parts.
-import { callApi, loadGateways, session } from "./api.js";
+import { ApiError, callApi, loadGateways, session } from "./api.js";
 import { getElement, markSource } from "./elements.js";
 import { handleForm, suppressRepeatedClicks } from "./forms.js";
 import { startFunds } from "./funds.js";
@@ -8,6 +8,8 @@ import { showFailure } from "./notices.js";
 import { generateKeyFile, loadOwner, removeOwner, storeOwner } from "./owner.js";
 import { hasPendingRequest, resumeRequests } from "./requests.js";
 import { startTrading } from "./trading.js";
+
+const GATEWAY_REFRESH_MS = 60_000;
 
 /** Repeats `load` until it succeeds. @template T @param {string} source @param {() => Promise<T>} load @returns {Promise<T>} */
 async function loadWithRetries(source, load) {
@@ -76,6 +78,8 @@ async function startPage() {
   getElement("market").onchange = getElement("interval").onchange = watchMarket;
   getElement("market").addEventListener("change", () => sessionStorage.setItem("symbol", getSymbol()));
   watchMarket();
+  // The gateways of the page's start may all be replaced while it is open.
+  setInterval(() => loadGateways().catch(() => {}), GATEWAY_REFRESH_MS);
 
   const owner = (session.owner = (await loadOwner()) ?? (await askForOwner()));
   getElement("welcome").hidden = true;
@@ -96,6 +100,7 @@ async function startPage() {
   const showAccount = () => {
     if (isTrading) return;
     isTrading = true;
+    getElement("open-account").hidden = true;
     localStorage.setItem("accountId", String(session.accountId));
     document.querySelectorAll(".needs-account").forEach((element) => element.removeAttribute("hidden"));
     startTrading();
@@ -105,7 +110,20 @@ async function startPage() {
     showAccount();
   }
   resumeRequests();
-  const settlement = await loadWithRetries("wallet", loadSettlement);
+  // Only the registry finds an account by its key. The exchange checks the key against the number that the user enters.
+  handleForm("open-account", async ({ accountId: keyId }) => {
+    const reply = await callApi("POST /lucerna/v1/apiKey", { keyId: keyId.trim() }, true);
+    if (reply.accountId !== Number(keyId)) throw new Error(`${keyId} is the number of a key, and not of an account.`);
+    session.accountId = reply.accountId;
+    showAccount();
+  });
+  const settlement = await loadWithRetries("wallet", () =>
+    loadSettlement().catch((error) => {
+      getElement("open-account").hidden = isTrading || !(error instanceof ApiError);
+      throw error;
+    }),
+  );
+  getElement("open-account").hidden = true;
   startFunds(owner.publicKey, { ...settlement, quoteAsset }, showAccount);
 }
 
